@@ -82,6 +82,55 @@ func (b browser) enter(selector, text string) {
 	b.do(chromedp.SendKeys(chromedp.CSS(selector), text+"\r"))
 }
 
+func (b browser) run(script string) { evaluate[bool](b, script+"; true") }
+
+func evaluate[Result any](b browser, script string) Result {
+	return rig.Must(chromedp.Run(b.ctx, chromedp.Evaluate[Result](script)))
+}
+
+func (b browser) keys(keys string) { b.do(chromedp.KeyEvent(keys)) }
+
+// pointAt clicks with the mouse, so the element must be in sight, and under nothing else.
+func (b browser) pointAt(selector, text string) {
+	b.t.Helper()
+	script := fmt.Sprintf(`(e => {
+		e?.scrollIntoView({block: "center"});
+		const box = e?.getClientRects()[0], point = box && [box.x + Math.min(20, box.width / 2), box.y + box.height / 2];
+		return point && e.contains(document.elementFromPoint(...point)) ? point : [];
+	})([...document.querySelectorAll(%q)].find(e => e.textContent.includes(%q)))`, selector, text)
+	var point []float64
+	rig.Until(b.t, fmt.Sprintf("%s %q is in sight", selector, text), func() bool {
+		point = evaluate[[]float64](b, script)
+		return len(point) > 0
+	})
+	b.do(chromedp.MouseClickXY(point[0], point[1]), chromedp.MouseEvent("mouseMoved", 0, 0))
+}
+
+// hasFocus reports whether the focus is on, or in, an element that matches a selector and has some text.
+func (b browser) hasFocus(selector, text string) bool {
+	return evaluate[bool](b, fmt.Sprintf("Boolean(document.activeElement.closest(%q)?.textContent.includes(%q))", selector, text))
+}
+
+// pressUntil presses a key until the focus has come to an element.
+func (b browser) pressUntil(key, selector, text string) {
+	b.t.Helper()
+	exists := fmt.Sprintf("[...document.querySelectorAll(%q)].some(e => e.textContent.includes(%q))", selector, text)
+	rig.Until(b.t, fmt.Sprintf("there is %s %q", selector, text), func() bool { return evaluate[bool](b, exists) })
+	for presses := 0; !b.hasFocus(selector, text); presses++ {
+		if presses == 300 {
+			b.t.Fatalf("the keyboard does not reach %s %q", selector, text)
+		}
+		b.keys(key)
+	}
+}
+
+// fits checks that the page needs no scrolling to the side, and takes its picture.
+func (b browser) fits(name string) {
+	b.t.Helper()
+	equal(b.t, "how far "+name+" is too wide", evaluate[int](b, "document.documentElement.scrollWidth - document.documentElement.clientWidth"), 0)
+	b.picture(fmt.Sprint(name, "-", evaluate[int](b, "innerWidth")))
+}
+
 func (b browser) picture(name string) {
 	if *screenshots == "" {
 		return

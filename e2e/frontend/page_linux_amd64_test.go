@@ -51,7 +51,7 @@ func TestThePageShowsAHitToAColleague(t *testing.T) {
 	b.shows("#result", "<img src=x>")
 	equal(t, "the number of images that a value made", b.count("img"), 0)
 
-	b.click("a", "The fleet")
+	b.click("nav a", "Fleet")
 	b.shows("#timeline", "h2", "local")
 	b.click("#groups button", "pricing")
 	b.shows("#group-processes", "pricing-1")
@@ -64,7 +64,7 @@ func TestThePageShowsAHitToAColleague(t *testing.T) {
 	s.Do("clear", "--all")
 	s.Do("break", "pricing", quoteLocation, "--record", "1")
 	equal(t, "the price of a recorded order", s.order(2)(), "15")
-	b.click("a", "The fleet")
+	b.click("nav a", "Fleet")
 	b.shows("#hits", "snapshot")
 	b.do(chromedp.Navigate(strings.Split(words[len(words)-1], "#")[0] + "#/hit/" + rig.Ask[api.HitList](s.User, "hits", "--last", "1").Hits[0].ID))
 	b.shows("#hit", "Step 0 of 1", "cents = 14")

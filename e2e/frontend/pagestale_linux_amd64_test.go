@@ -19,10 +19,6 @@ import (
 	"lull.example/lull/internal/ticket"
 )
 
-func (b browser) run(script string) {
-	rig.Must(chromedp.Run(b.ctx, chromedp.Evaluate[bool](script+"; true")))
-}
-
 func TestThePageFollowsAnOpenStop(t *testing.T) {
 	s := startShop(t)
 	b := openBrowser(t)
@@ -104,7 +100,7 @@ func TestThePageSaysWhatIsLacking(t *testing.T) {
 	}}})
 	s.open("hit/a")
 	s.shows("#hit", "back-1 was not copied")
-	s.click("a", "The fleet")
+	s.click("nav a", "Fleet")
 	s.shows("#overview", "not armed in front-2: stripped", "hits are captured", ">= 5")
 	s.click("#groups button", "front")
 	s.shows("#group-processes", "it may notice a pause")
@@ -165,9 +161,8 @@ func TestThePageKeepsAHitUnderThePointer(t *testing.T) {
 	s := newStage(t)
 	var asked atomic.Int64
 	answerWith(s.mux, api.GetHits, func(api.HitsRequest) (list api.HitList) {
-		for i := range asked.Add(1) { // each answer has a new hit, which goes on top
-			list.Hits = append(list.Hits, api.Hit{ID: fmt.Sprint(i), Kind: api.HitCapture, File: "main.go", Line: int(i), Time: time.Unix(i, 0)})
-		}
+		i := asked.Add(1) // each answer has a new hit, which goes on top
+		list.Hits = []api.Hit{{ID: fmt.Sprint(i), Kind: api.HitCapture, File: "main.go", Line: int(i), Time: time.Unix(i, 0)}}
 		return list
 	})
 	s.open("")
@@ -182,6 +177,6 @@ func TestThePageKeepsAHitUnderThePointer(t *testing.T) {
 	equal(t, "the hit that was opened", "main.go:"+rig.Must(chromedp.Run(s.ctx, chromedp.Evaluate[string]("location.hash.split('/')[2]"))), aimed)
 
 	s.do(chromedp.MouseEvent("mouseMoved", 0, 0))
-	s.click("a", "The fleet")
+	s.click("nav a", "Fleet")
 	s.shows("#hits", fmt.Sprint("main.go:", asked.Load()+2))
 }

@@ -195,6 +195,15 @@ type HitsRequest struct {
 	Breakpoint int `json:"breakpoint,omitempty"`
 	// Trace, if set, selects the hits of the request with that trace id.
 	Trace string `json:"trace,omitempty"`
+	// Owner, Group, Process and Kind, if set, select hits by those fields.
+	Owner   string  `json:"owner,omitempty"`
+	Group   string  `json:"group,omitempty"`
+	Process string  `json:"process,omitempty"`
+	Kind    HitKind `json:"kind,omitempty"`
+	// Back reads the list backward: up to Latest hits, the newest first, from below the index Before down to After.
+	// A Before of zero is the end of the list.
+	Back   bool   `json:"back,omitempty"`
+	Before uint64 `json:"before,omitempty"`
 	// Undecided asks for the passes that could not be judged too.
 	Undecided bool `json:"undecided,omitempty"`
 	// Marks and Writes ask for those fields of the HitList.
@@ -210,6 +219,9 @@ type HitList struct {
 	Hits []Hit  `json:"hits"`
 	Next Cursor `json:"next"`
 	More bool   `json:"more,omitempty"`
+	// A page that was read backward has the index of each hit. Older, unless the page reached After, is the next page's Before.
+	Indexes []uint64 `json:"indexes,omitempty"`
+	Older   uint64   `json:"older,omitempty"`
 	// Restarted says that the cursor was not found, so hits may come again.
 	Restarted bool `json:"restarted,omitempty"`
 	// Incomplete says why later hits are known to be missing.

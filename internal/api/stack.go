@@ -146,6 +146,8 @@ type Stack struct {
 	// Snapshot says that it is from one, and Lacks which of its processes are not whole.
 	Snapshot bool     `json:"snapshot,omitempty"`
 	Lacks    []string `json:"lacks,omitempty"`
+	// Processes are all that its snapshot has.
+	Processes []string `json:"processes,omitempty"`
 	// Running says that other goroutines ran while it was copied, so shared objects may be of different moments.
 	Running bool `json:"running,omitempty"`
 	// Address is where anyone reaches the coordinator's web page, which may not be where this client does.

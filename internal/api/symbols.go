@@ -8,6 +8,7 @@ const (
 	Functions SymbolKind = "funcs"
 	Globals   SymbolKind = "vars"
 	Types     SymbolKind = "types"
+	Files     SymbolKind = "sources"
 )
 
 // SymbolsRequest lists the names in a process's build that match a regular expression.
@@ -16,6 +17,7 @@ type SymbolsRequest struct {
 	Process string     `json:"process"`
 	Kind    SymbolKind `json:"kind"`
 	Filter  string     `json:"filter,omitempty"`
+	Own     bool       `json:"own,omitempty"` // leave out those of libraries
 }
 
 // MaxSymbols is the most names in a SymbolList.

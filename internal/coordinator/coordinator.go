@@ -6,6 +6,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"runtime"
 	"sync"
 	"time"
@@ -61,6 +62,8 @@ type Config struct {
 	UnreachableIsGone bool
 	// GoneCheck, if it is set, gives the platform's word on a silent host.
 	GoneCheck inquest.Check
+	// Certificate, if it is set, returns the one that browsers get.
+	Certificate func() *tls.Certificate
 	// Saved says that its snapshot came in a file, which whoever has may read.
 	Saved bool
 	// Reader, if it is set, has the arguments with which this program runs a reader beside the coordinator.

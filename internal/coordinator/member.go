@@ -120,7 +120,9 @@ func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
 	var serveErr error
 	background.Go(func() {
 		defer fail()
-		serveErr = rpc.Serve(serving, m.port.Calls, m.issuer.Identity, m.routes())
+		identity := m.issuer.Identity
+		identity.Public = config.Certificate
+		serveErr = rpc.Serve(serving, m.port.Calls, identity, m.routes())
 	})
 	background.Go(func() { m.rememberCoordinators(serving) })
 	background.Go(func() { m.mirror.Run(serving) })
@@ -192,7 +194,7 @@ func (m *member) routes() http.Handler {
 	rpc.ServeLead(mux, &m.Changed, m.front.lead)
 	mux.Handle("POST /api/", &m.front)
 	mux.Handle("GET /metrics", &m.front)
-	return mux
+	return http.NewCrossOriginProtection().Handler(mux)
 }
 
 // rememberCoordinators lets commands in this home find the leader while this member is down.

@@ -1,6 +1,7 @@
 package hitlog
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -22,6 +23,14 @@ type Filter struct {
 	Breakpoint int
 	Trace      string
 	Undecided  bool // also select the passes that could not be judged
+	// These have no index, so a search by them alone reads every entry.
+	Group, Process string
+	Kind           api.HitKind
+}
+
+func (f Filter) matchesUnindexed(hit *api.Hit) bool {
+	return cmp.Or(f.Group, hit.Group) == hit.Group && cmp.Or(f.Process, hit.Process) == hit.Process && cmp.Or(f.Kind, hit.Kind) == hit.Kind &&
+		(hit.Kind != api.HitUndecided || f.Undecided)
 }
 
 func ownerTerm(owner string) string { return "o" + owner }
@@ -48,7 +57,7 @@ func (f Filter) walk(tx *store.Tx, from uint64, backward bool) iter.Seq2[uint64,
 		if e.Verdict == Unmet || slices.ContainsFunc(terms, func(term string) bool { return !slices.Contains(termsOf(&e.Hit), term) }) {
 			return nil
 		}
-		if e.Kind == api.HitUndecided && !f.Undecided {
+		if !f.matchesUnindexed(&e.Hit) {
 			return nil
 		}
 		return &e.Hit
@@ -75,9 +84,8 @@ func (f Filter) walk(tx *store.Tx, from uint64, backward bool) iter.Seq2[uint64,
 // Page reads the hits after a cursor.
 func (f Filter) Page(tx *store.Tx, after api.Cursor) api.HitList {
 	list, last := api.HitList{Hits: []api.Hit{}}, entries.Last(tx)
-	// An entry that is missing below the last was dropped. Any other mismatch is another disk's cursor.
-	at, found := entries.Get(tx, after.Index)
-	if list.Restarted = after.Index > last || found && at.ID != after.Hit; list.Restarted {
+	list.Restarted = isForeign(tx, after)
+	if list.Restarted {
 		after = api.Cursor{}
 	}
 	walked, size := 0, 0
@@ -92,6 +100,36 @@ func (f Filter) Page(tx *store.Tx, after api.Cursor) api.HitList {
 	}
 	list.Next = cursorAt(tx, last)
 	return list
+}
+
+// PageBack reads up to so many hits between a cursor and an index, the newest first. An index of zero is the end of the list.
+func (f Filter) PageBack(tx *store.Tx, after api.Cursor, before uint64, hits int) api.HitList {
+	list := api.HitList{Hits: []api.Hit{}, Next: cursorAt(tx, entries.Last(tx)), Restarted: isForeign(tx, after)}
+	if list.Restarted {
+		after = api.Cursor{}
+	}
+	walked, size := 0, 0
+	for index, hit := range f.walk(tx, cmp.Or(before, math.MaxUint64), true) {
+		if index <= after.Index {
+			break
+		}
+		if hit != nil && len(list.Hits) >= max(1, hits) || walked == pageEntries || size > pageBytes {
+			list.Older = index + 1
+			break
+		}
+		walked++
+		if hit != nil {
+			list.Hits, list.Indexes = append(list.Hits, *hit), append(list.Indexes, index)
+			size += len(hit.Message) + len(hit.Note)
+		}
+	}
+	return list
+}
+
+// isForeign reports whether a cursor is another disk's. An entry that is missing below the last was only dropped.
+func isForeign(tx *store.Tx, cursor api.Cursor) bool {
+	at, found := entries.Get(tx, cursor.Index)
+	return cursor.Index > entries.Last(tx) || found && at.ID != cursor.Hit
 }
 
 // BeforeLast returns the cursor after which the last so many hits follow.

@@ -156,3 +156,49 @@ func TestABacklogOfLongMessagesComesInParts(t *testing.T) {
 		t.Errorf("%d hits came", added)
 	}
 }
+
+func TestPagesBackwardFindEachMatchOnce(t *testing.T) {
+	tx := store.Memory{}.Tx()
+	var records []Record
+	for i := range 2*pageEntries + 100 {
+		hit := api.Hit{ID: fmt.Sprint(i), Owner: "ann", Breakpoint: 1, Group: "api", Process: fmt.Sprint("api-", i%3), Kind: api.HitLog}
+		if i%(pageEntries+7) == 0 {
+			hit.Owner, hit.Breakpoint, hit.Group, hit.Kind = "bob", 2, "store", api.HitCapture
+		}
+		records = append(records, Record{Hit: hit})
+	}
+	(&Log{roomy, 1}).Add(tx, "", records...)
+	for filter, matches := range map[Filter]func(api.Hit) bool{
+		{}:                               func(api.Hit) bool { return true },
+		{Kind: api.HitCapture}:           func(hit api.Hit) bool { return hit.Owner == "bob" },
+		{Group: "store"}:                 func(hit api.Hit) bool { return hit.Owner == "bob" },
+		{Owner: "ann", Process: "api-1"}: func(hit api.Hit) bool { return hit.Owner == "ann" && hit.Process == "api-1" },
+		{Owner: "ann", Breakpoint: 2}:    func(api.Hit) bool { return false },
+	} {
+		var got, want []string
+		for _, record := range slices.Backward(records) {
+			if matches(record.Hit) {
+				want = append(want, record.ID)
+			}
+		}
+		for page := filter.PageBack(tx, api.Cursor{}, 0, 700); ; page = filter.PageBack(tx, api.Cursor{}, page.Older, 700) {
+			for _, hit := range page.Hits {
+				got = append(got, hit.ID)
+			}
+			if page.Older == 0 {
+				break
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%+v finds %d hits, want %d, or their order differs", filter, len(got), len(want))
+		}
+	}
+
+	seen := Filter{}.PageBack(tx, api.Cursor{}, 0, 1).Next
+	add(tx, roomy, 0, "c1", "c2")
+	expectPage(t, Filter{}.PageBack(tx, seen, 0, 10), "c2 c1")
+	seen.Hit = "of another disk"
+	if !expectPage(t, Filter{}.PageBack(tx, seen, 0, 3), "c2 c1 10099").Restarted {
+		t.Error("another disk's cursor was accepted")
+	}
+}

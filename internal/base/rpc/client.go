@@ -44,7 +44,7 @@ func NewClient(address string, server Fingerprint, secret string) *Client {
 // NewTransport carries plain HTTPS requests to servers that hold the key with that fingerprint.
 func NewTransport(server Fingerprint) *http.Transport {
 	config := NewClient("", server, "").line.config
-	config.NextProtos = nil
+	config.NextProtos, config.ServerName = nil, pinnedName
 	return &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: leadTimeout, IdleConnTimeout: lonePeriod}
 }
 

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -28,12 +29,21 @@ type Identity struct {
 	certificate tls.Certificate
 	// Shared, if set, returns the identity for callers from NewSharedClient.
 	Shared func() (Identity, error)
+	// Public, if set, returns the certificate for callers that check a name and not a key, such as browsers.
+	Public func() *tls.Certificate
 }
 
 // sharedName is the server name by which a caller asks for the shared identity.
 const sharedName = "shared.lull.invalid"
 
+// pinnedName is the server name by which a plain HTTPS caller says that it checks the key.
+const pinnedName = "pinned.lull.invalid"
+
 func (i Identity) certificateFor(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	checksKey := hello.ServerName == pinnedName || slices.Contains(hello.SupportedProtos, protocol)
+	if i.Public != nil && !checksKey {
+		return i.Public(), nil
+	}
 	if hello.ServerName != sharedName || i.Shared == nil {
 		return &i.certificate, nil
 	}

@@ -173,10 +173,18 @@ func (s *Store) List(ctx context.Context, request api.HitsRequest, owner string)
 }
 
 func (s *Store) page(ctx context.Context, request api.HitsRequest, owner string) (list api.HitList, err error) {
-	filter := hitlog.Filter{Owner: owner, Breakpoint: request.Breakpoint, Trace: request.Trace, Undecided: request.Undecided}
+	filter := hitlog.Filter{
+		Owner: owner, Breakpoint: request.Breakpoint, Trace: request.Trace, Undecided: request.Undecided,
+		Group: request.Group, Process: request.Process, Kind: request.Kind,
+	}
 	ctx, cancel := context.WithTimeout(ctx, api.WatchPeriod)
 	defer cancel()
 	s.db.Settle()
+	if request.Back {
+		return store.Read(s.db, func(tx *store.Tx) api.HitList {
+			return filter.PageBack(tx, request.After, request.Before, request.Latest)
+		})
+	}
 	list.Next = request.After
 	_ = s.signalFor(owner).Until(ctx, func() bool {
 		err = s.db.View(func(tx *store.Tx) {

@@ -184,6 +184,16 @@ func (s Scene) Find(incarnation uint64) api.Process {
 	return s.member(incarnation).Process
 }
 
+// processNames lists the processes that a snapshot has.
+func (s Scene) processNames() (names []string) {
+	for _, m := range s.Moment.Members {
+		if m.Gap == "" {
+			names = append(names, m.Process.Name)
+		}
+	}
+	return names
+}
+
 // pick returns the process with a name, or else the members of a group.
 func (s Scene) pick(name, group string) (picked []api.Process, err error) {
 	if s.Kept == nil {
@@ -198,17 +208,14 @@ func (s Scene) pick(name, group string) (picked []api.Process, err error) {
 		}
 		return picked, cmp.Or(err, s.needPause())
 	}
-	var names []string
 	for _, m := range s.Moment.Members {
-		if m.Gap == "" {
-			if names = append(names, m.Process.Name); m.Process.Name == name || name == "" && m.Process.Group == group {
-				picked = append(picked, m.Process)
-			}
+		if m.Gap == "" && (m.Process.Name == name || name == "" && m.Process.Group == group) {
+			picked = append(picked, m.Process)
 		}
 	}
 	switch {
 	case len(picked) == 0:
-		err = rpc.Errorf(rpc.NotFound, "%.80q is not in this snapshot, which has only its request's processes: %s", cmp.Or(name, group), strings.Join(names, ", "))
+		err = rpc.Errorf(rpc.NotFound, "%.80q is not in this snapshot, which has only its request's processes: %s", cmp.Or(name, group), strings.Join(s.processNames(), ", "))
 	case len(picked) > 1 && name != "":
 		err = rpc.Errorf(rpc.Conflict, "%d processes in this snapshot are named %q; reach them with --frame", len(picked), name)
 	}

@@ -86,6 +86,7 @@ func (c *Service) stack(ctx context.Context, request api.StackRequest) (r record
 	}
 	if r.in.Kept != nil {
 		r.Hit, r.Snapshot, r.Lacks = new(r.in.Moment.Hit), true, LacksOf(r.in.Moment)
+		r.Processes = r.in.processNames()
 		r.Frames, err = r.in.KeptStack(ctx, request.Detail)
 		return r, err
 	}
@@ -211,7 +212,7 @@ func (c *Service) GetHits(ctx context.Context, request api.HitsRequest) (api.Hit
 	if err := TidyTrace(&request.Trace); err != nil {
 		return api.HitList{}, err
 	}
-	owner := ""
+	owner := request.Owner
 	if request.Mine {
 		owner = access.CallerOf(ctx).Name
 	}

@@ -36,6 +36,7 @@ type coordinatorOptions struct {
 	alone, recover              bool
 	join                        string
 	listen, advertise           string
+	tlsCert, tlsKey             string
 	noReader, unreachableIsGone bool
 	goneCheck                   string
 	stepWallClock               bool
@@ -48,6 +49,8 @@ func (o *coordinatorOptions) flags() *pflag.FlagSet {
 	flags := pflag.NewFlagSet("coordinator", pflag.ContinueOnError)
 	flags.StringVar(&o.listen, "listen", "", "the coordinator's `host:port`, for TCP and UDP (default: on loopback)")
 	flags.StringVar(&o.advertise, "advertise", "", "the `host:port` at which others reach the coordinator, if that differs")
+	flags.StringVar(&o.tlsCert, "tls-cert", "", "give browsers the certificate chain in this PEM `file` (default: a self-signed one)")
+	flags.StringVar(&o.tlsKey, "tls-key", "", "the PEM `file` with the key of --tls-cert")
 	flags.DurationVar(&o.tightestTimeout, "tightest-timeout", 0, "the shortest timeout in any service, which sets how far clocks may differ (default 100ms)")
 	flags.BoolVar(&o.stepWallClock, "step-wall-clock", false, "repay the lag of pauses seven times as fast, by small steps of the wall clock, which a program can notice")
 	flags.DurationVar(&o.holdLimit, "hold-limit", 0, "how long a pause lasts unless it is extended (default 15m)")
@@ -78,7 +81,7 @@ func upCommand() *cobra.Command {
 	cmd.Flags().AddFlagSet(new(coordinatorOptions).flags())
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
-		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tightest-timeout", "step-wall-clock", "hold-limit", "snapshot-disk", "snapshot-life", "unreachable-is-gone", "gone-check")}
+		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tls-cert", "tls-key", "tightest-timeout", "step-wall-clock", "hold-limit", "snapshot-disk", "snapshot-life", "unreachable-is-gone", "gone-check")}
 		if len(args) > 0 {
 			config.Fleet = args[0]
 		}

@@ -17,6 +17,7 @@ import (
 	"lull.example/lull/internal/coordinator"
 	"lull.example/lull/internal/coordinator/inquest"
 	"lull.example/lull/internal/coordinator/snapshots"
+	"lull.example/lull/internal/front/web"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/freeze"
@@ -58,6 +59,13 @@ func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error
 			return err
 		}
 		config.GoneCheck = check
+	}
+	if o.tlsCert != "" || o.tlsKey != "" {
+		certificate, err := web.OpenCertificate(o.tlsCert, o.tlsKey)
+		if err != nil {
+			return err
+		}
+		config.Certificate = certificate.Current
 	}
 	config.Snapshots = snapshots.Limits{Bytes: int64(o.snapshotDisk), Life: o.snapshotLife}
 	if !o.noReader {

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"fmt"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -23,6 +24,9 @@ func (p *Process) Symbols(request api.SymbolsRequest) (list api.SymbolList, err 
 		return list, err
 	}
 	var names []string
+	isOwn := func(name string) bool {
+		return s.locations.Libraries.OwnsPackage(expr.Unescape(symbols.PackageOf(name)))
+	}
 	switch request.Kind {
 	case api.Functions:
 		for _, fn := range s.table.Funcs() {
@@ -35,15 +39,27 @@ func (p *Process) Symbols(request api.SymbolsRequest) (list api.SymbolList, err 
 		names = slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, "..") }) // the compiler's own
 	case api.Types:
 		names = s.table.TypeNames()
+	case api.Files:
+		names, isOwn = slices.DeleteFunc(slices.Clone(s.table.Files()), isNotGoSource), s.locations.Libraries.IsOwn
 	default:
-		err = fmt.Errorf("a build has funcs, vars and types, and no %.40q", request.Kind)
+		err = fmt.Errorf("a build has funcs, vars, types and sources, and no %.40q", request.Kind)
 	}
-	for i := range names {
-		names[i] = expr.Unescape(names[i])
+	if request.Own {
+		names = slices.DeleteFunc(names, func(name string) bool { return !isOwn(name) })
+	}
+	if request.Kind != api.Files {
+		for i := range names {
+			names[i] = expr.Unescape(names[i])
+		}
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !filter.MatchString(name) })
 	slices.Sort(names)
 	names = slices.Compact(names)
 	shown := min(len(names), api.MaxSymbols)
 	return api.SymbolList{Names: append([]string{}, names[:shown]...), More: len(names) - shown}, err
+}
+
+// isNotGoSource also holds for the files that cgo and lull build generate, whose names begin with an underscore.
+func isNotGoSource(file string) bool {
+	return path.Ext(file) != ".go" || strings.HasPrefix(path.Base(file), "_")
 }

@@ -76,3 +76,10 @@ func init() {
 		}
 	}()
 }
+
+// terms is too long for one line.
+var terms = []string{strings.Repeat("No refunds. ", 500) + "The end."}
+
+func init() {
+	http.HandleFunc("/terms", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, terms) })
+}

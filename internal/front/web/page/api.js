@@ -36,6 +36,26 @@ function secretOf(ticket) {
   }
 }
 
+/** A CallError has the HTTP status of the answer, or 0 if there was none. */
+class CallError extends Error {
+  /** @param {string} message @param {number} status */
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/**
+ * Reports whether asking again may help: there was no answer, the fleet was in another state, or a part of it was unavailable.
+ * @param {unknown} error
+ */
+export const isPassing = (error) => error instanceof CallError && [0, 409, 421, 502, 503, 504].includes(error.status);
+
+let clockOffsetMs = 0;
+
+/** Returns the time on the coordinator's clock, to within a second. The browser's own may be wrong by any amount. */
+export const coordinatorTime = () => performance.now() + clockOffsetMs;
+
 /**
  * @template {keyof Methods} Name
  * @param {Name} name
@@ -44,20 +64,25 @@ function secretOf(ticket) {
  * @returns {Promise<Methods[Name][1]>}
  */
 export async function call(name, request, signal) {
+  const noAnswer = () => {
+    throw new CallError("The coordinator does not answer.", 0);
+  };
   const response = await fetch(`api/${name}`, {
     method: "POST",
     headers: { Authorization: `Bearer ${localStorage.getItem(secretKey)}`, "Content-Type": "application/json" },
     body: JSON.stringify(request),
     signal,
-  }).catch(() => {
-    throw new Error("The coordinator does not answer.");
-  });
+  }).catch(noAnswer);
+  const offsetMs = Date.parse(response.headers.get("Date") ?? "") + 500 - performance.now();
+  if (Math.abs(offsetMs - clockOffsetMs) > 1000) { // the header has whole seconds, and a countdown must not jitter
+    clockOffsetMs = offsetMs;
+  }
   if (response.ok) {
-    return response.json();
+    return response.json().catch(noAnswer);
   }
   const { error } = await response.json().catch(() => ({ error: `The coordinator answered ${response.status}.` }));
-  if (response.status === 401 || response.status === 403) {
+  if (response.status === 401 || response.status === 403 && name === "whoami") { // the second is a ticket that is not a user's
     access.dispatchEvent(new CustomEvent("refused", { detail: error }));
   }
-  throw new Error(error);
+  throw new CallError(error, response.status);
 }

@@ -1,94 +1,93 @@
-// Building blocks. A string only ever becomes a text node, never markup.
-
-/** @typedef {Node | string | false | null | undefined} Content */
+// Views describe the page afresh each time, and `patch` changes only what differs. So whatever the browser keeps in an
+// element survives new data: the focus, typed text, a selection, a scroll position. A string only ever becomes text, never markup.
 
 /**
+ * Describes an element.
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
- * @param {Partial<HTMLElementTagNameMap[Tag]> | string} properties or just the class
+ * @param {Properties<HTMLElementTagNameMap[Tag]> | string} properties or just the class
  * @param {Content[]} children
+ * @returns {Description}
  */
-export function el(tag, properties, ...children) {
-  const element = document.createElement(tag);
-  Object.assign(element, typeof properties === "string" ? { className: properties } : properties);
-  fill(element, ...children);
-  return element;
+export const el = (tag, properties, ...children) =>
+  ({ tag, properties: typeof properties === "string" ? { className: properties } : properties, children });
+
+/** @type {WeakMap<Node, {identity: string, description: Description | string}>} */
+const drawn = new WeakMap();
+
+/**
+ * Makes an element's children match their descriptions.
+ * @param {Element} parent
+ * @param {Content} content
+ */
+export function patch(parent, content) {
+  /** @type {(() => void)[]} */
+  const effects = [];
+  patchChildren(parent, content, effects);
+  effects.forEach((effect) => effect());
 }
 
 /**
- * @param {Element} element
- * @param {Content[]} children
+ * Names each child by its key, or else its position. An element is reused only for the same tag and property names, so none is ever left over.
+ * @param {Content} content
+ * @param {string} position
+ * @param {Map<string, Description | string>} named
  */
-export function fill(element, ...children) {
-  element.replaceChildren(...children.flatMap((child) => (child ? [child] : [])));
+function identify(content, position, named) {
+  if (Array.isArray(content)) {
+    content.forEach((child, i) => identify(child, `${position}.${i}`, named));
+  } else if (content) {
+    const identity = typeof content === "string" ? position : `${content.tag} ${Object.keys(content.properties)} ${content.properties.key ?? position}`;
+    named.set(named.has(identity) ? identity + position : identity, content);
+  }
+  return named;
 }
 
-/**
- * @param {string} title
- * @param {Content[]} children
- */
-export const panel = (title, ...children) => el("section", "panel", el("h2", "", title), ...children);
-
-/** @param {string} text */
-export const note = (text) => el("p", "faint", text);
-
-/** @param {unknown} error */
-export const failure = (error) => el("p", "warning", error instanceof Error ? error.message : String(error));
-
-/**
- * @param {string[]} heading
- * @param {Content[][]} rows
- */
-export const table = (heading, rows) =>
-  el("table", "",
-    el("thead", "", el("tr", "", ...heading.map((text) => el("th", "", text)))),
-    el("tbody", "", ...rows.map((row) => el("tr", "", ...row.map((cell) => el("td", "", cell))))));
-
-/**
- * Returns an element that shows what load gives, or else its error.
- * @param {() => Promise<Content[]>} load
- */
-export function loading(load) {
-  const element = el("div", "loading", note("Loading…"));
-  load().catch((error) => [failure(error)]).then((children) => {
-    element.className = "";
-    fill(element, ...children);
-  });
-  return element;
-}
-
-/**
- * Returns a function that redraws an element, unless its data is unchanged.
- * That keeps the user's selection and focus.
- * @template Data
- * @param {Element} element
- * @param {(data: Data) => Content[]} draw
- */
-export function redrawer(element, draw) {
-  let drawn = "";
-  return (/** @type {Data} */ data) => {
-    const text = JSON.stringify(data);
-    if (text !== drawn) {
-      drawn = text;
-      fill(element, ...draw(data));
+/** @param {Element} parent @param {Content} content @param {(() => void)[]} effects */
+function patchChildren(parent, content, effects) {
+  const wanted = identify(content, "", new Map());
+  /** @type {Map<string, ChildNode>} */
+  const kept = new Map();
+  for (const node of [...parent.childNodes]) { // removals come first, since a node that is moved loses the focus
+    const identity = drawn.get(node)?.identity;
+    if (identity !== undefined && wanted.has(identity)) {
+      kept.set(identity, node);
+    } else {
+      node.remove();
     }
-  };
-}
-
-/**
- * Runs work again and again until the signal fires. A hidden tab waits.
- * @param {AbortSignal} signal
- * @param {number} restMs
- * @param {() => Promise<void>} work
- */
-export async function repeat(signal, restMs, work) {
-  for (let first = true; !signal.aborted; first = false) {
-    if (first || !document.hidden) {
-      await work();
+  }
+  let next = parent.firstChild;
+  for (const [identity, description] of wanted) {
+    const node = kept.get(identity) ?? (typeof description === "string" ? document.createTextNode("") : document.createElement(description.tag));
+    const before = drawn.get(node)?.description;
+    if (description !== before) {
+      if (typeof description === "string") {
+        node.nodeValue = description;
+      } else {
+        patchElement(/** @type {HTMLElement} */ (node), typeof before === "object" ? before.properties : {}, description, effects);
+      }
+      drawn.set(node, { identity, description });
     }
-    await new Promise((resolve) => setTimeout(resolve, restMs));
+    if (node === next) {
+      next = node.nextSibling;
+    } else {
+      parent.insertBefore(node, next);
+    }
   }
 }
 
-/** It follows a value that lull has worked out from optimised code. */
-export const inferredMark = () => el("span", { className: "warning", title: "Worked out from optimised code, so in rare cases it is wrong" }, " (inferred)");
+/** @param {HTMLElement} element @param {Record<string, any>} before @param {Description} description @param {(() => void)[]} effects */
+function patchElement(element, before, { properties, children }, effects) {
+  patchChildren(element, children, effects); // first, since the value of a select needs its options
+  for (const [name, value] of Object.entries(properties)) {
+    if (name === "style") {
+      Object.assign(element.style, value);
+    } else if (name === "effect") {
+      if (value.on !== before.effect?.on) {
+        effects.push(() => value.run(element));
+      }
+    } else if (name !== "key" && value !== before[name]) {
+      Reflect.set(element, name, value);
+    }
+  }
+}

@@ -1,141 +1,169 @@
 // One hit: its stack across services, a frame's source and variables, and the request's calls.
 
+import { address, here, link, numberIn } from "./address.js";
 import { call } from "./api.js";
-import { el, fill, loading, panel } from "./dom.js";
-import { clockTime, count, gapText, position, shortFunction } from "./text.js";
-import { variables } from "./variables.js";
+import { callTree } from "./calls.js";
+import { el } from "./dom.js";
+import { globalsTab, goroutinesTab } from "./processes.js";
+import { ask, askAt, read } from "./readings.js";
+import { moment, session } from "./session.js";
+import { sourceFile } from "./source.js";
+import { sameFrame, stackList } from "./stack.js";
+import { clockTime, gapText, position, shortFunction } from "./text.js";
+import { expressions, locals } from "./variables.js";
+import { failure, kindMark, note, panel, show } from "./widgets.js";
 
-/** Lines of source shown on each side of a frame's line. */
-const radius = 200;
+/** @typedef {Stack & {id: string, moment: string}} Shown a stack, the hit that it is of, and the moment at which a live one was read */
+
+/** The hit at which the fleet was last seen stopped. */
+let followed = /** @type {Hit | undefined} */ (undefined);
+
+/** The steps of the open record. They share a name, so that going from one to the next keeps the user's place. */
+let record = { name: "", steps: /** @type {Hit[]} */ ([]) };
+
+/** The frame that was last drawn. */
+let picked = { slot: "", frames: /** @type {Frame[]} */ ([]), index: 0 };
+
+/** Shows wherever the fleet is stopped, through each step and each later stop. */
+export function stopView() {
+  const current = session.state?.hit;
+  followed = current ?? followed;
+  if (!followed) {
+    return el("div", { id: "hit" }, note("The fleet is not stopped at a hit. This view will show the next stop, and follow its steps."));
+  }
+  return draw("stop", followed.id, !current && followed.kind === "step");
+}
+
+/** @param {string} id */
+export function hitView(id) {
+  if (!record.steps.some((step) => step.id === id) && record.name !== id) {
+    record = { name: id, steps: [] };
+  }
+  return id ? draw(record.name, id, false) : stopView();
+}
 
 /**
- * @param {string} asked a hit's ID, or empty for the hit at which the fleet is stopped
- * @param {AbortSignal} signal
- * @param {EventTarget} fleet fires "changed" when what was read from a stopped process may no longer be so
+ * @param {string} name is the same for the hits that follow one another by steps
+ * @param {string} id
+ * @param {boolean} isGone says that nothing more can be read, since the end of a step is not stored
  */
-export function hitView(asked, signal, fleet) {
-  const body = el("div", "");
-  let shown = { isRecording: false };
-  let picked = { id: "", frame: 0 };
-
-  /** @param {typeof shown} reading */
-  async function read(reading) {
-    const { hit, frames, live, running, snapshot, lacks = [] } = await call("stack", { hit: asked });
-    const id = hit?.id ?? asked; // so that nothing is read from a later stop
-    reading.isRecording = asked !== "" && !live;
-    const [source, values] = [el("div", ""), el("div", "")];
-    /** @param {number} index */
-    const select = (index) => {
-      picked = { id, frame: index };
-      fill(source, sourcePanel(frames[index], id));
-      fill(values, panel("Variables", variables({ hit: id, frame: index })));
-    };
-    const stack = stackList(frames, select);
-    const again = picked.id === id && stack.querySelector(`input[value="${picked.frame}"]`);
-    /** @type {HTMLElement | null} */ (again || stack.querySelector("input"))?.click();
-    const tree = loading(async () => [el("ul", "tree", callItem(await call("tree", { hit: id })))]);
-    return [
-      hit && heading(hit, live, running),
-      ...lacks.map((lack) => el("p", "warning", `Note: ${lack}.`)),
-      snapshot && loading(async () => [stepLinks(id, (await call("steps", { hit: id })).steps)]),
-      el("div", "columns stacked", el("div", "", panel("Stack", stack)), el("div", "", source, values, panel("Calls of this request", tree))),
-    ];
+function draw(name, id, isGone) {
+  const { tab = "", process } = address().query;
+  const goroutine = tab ? 0 : numberIn("goroutine");
+  const start = goroutine ? { process, goroutine } : {};
+  /** @param {{process?: string, goroutine?: number}} from @returns {Reading<Shown>} */
+  const readStack = (from) => read(`stack ${name} ${JSON.stringify(from)}`, id, async (signal) => {
+    const asked = moment();
+    const stack = await call("stack", { hit: id, ...from }, signal);
+    return { ...stack, id, moment: stack.live ? asked : "" };
+  }, { isOutdated: (stack) => stack.live && !isGone && stack.moment !== moment() });
+  const own = readStack({});
+  const stack = own.data;
+  if (!stack) {
+    return el("div", { id: "hit" }, show(own, () => null));
   }
-  function load() {
-    if (!shown.isRecording) {
-      shown = { isRecording: false };
-      fill(body, loading(() => read(shown)));
-    }
-  }
-  fleet.addEventListener("changed", load, { signal });
-  load();
-  return el("div", { id: "hit" }, el("p", "", el("a", { href: "#/" }, "← The fleet")), body);
+  const reading = goroutine ? readStack(start) : own;
+  const isOld = isGone || Boolean(own.error);
+  const names = stack.processes ?? [...new Set(stack.frames.filter((frame) => !frame.gap).map((frame) => frame.process))];
+  /** @type {Context} */
+  const context = { slot: name, moment: stack.moment, scope: { hit: stack.id, process: process ?? stack.hit?.process ?? names[0] } };
+  const body = () => (tab === "goroutines" ? goroutinesTab(context, names) : tab === "globals" ? globalsTab(context, names)
+    : show({ ...reading, error: goroutine ? reading.error : undefined }, (shown) => request(`${name} ${JSON.stringify(start)}`, shown, start)));
+  return el("div", { id: "hit" },
+    stack.hit && heading(stack.hit, isOld && stack.live ? "This is how it was last seen." : situation(stack, name)),
+    own.error && failure(own.error),
+    stack.lacks?.map((lack) => el("p", "warning", `Note: ${lack}.`)),
+    el("div", "tabs",
+      (stack.live || stack.snapshot) && tabs(tab, goroutine ? `Goroutine ${goroutine} of ${process}` : ""),
+      stack.snapshot && name !== "stop" && stepLinks(id)),
+    el("div", { className: "reading", ariaBusy: String(isGone) }, body()));
 }
 
-/** @param {string} id @param {Hit[]} steps */
-function stepLinks(id, steps) {
-  const at = steps.findIndex((step) => step.id === id);
-  /** @param {number} to @param {string} text */
-  const link = (to, text) => steps[to] && el("a", { href: `#/hit/${encodeURIComponent(steps[to].id)}` }, text);
-  return el("p", { id: "steps" }, link(at - 1, "← Back"), steps.length > 1 && ` Step ${at} of ${steps.length - 1} `, link(at + 1, "Forward →"));
+/** @param {Shown} stack @param {string} name */
+function situation({ hit, live, running }, name) {
+  const now = session.state?.hit;
+  const follow = name !== "stop" && now && now.owner === hit?.owner && (live || hit.kind === "stop" && now.kind === "step");
+  return [
+    live ? "The request is stopped here. " : "A recording: the request has moved on. ",
+    running && "Other goroutines ran while it was copied, so shared objects may be of different moments. ",
+    name === "stop" && "This view follows each step and stop. ",
+    follow && el("a", { href: link("stop", "", address().query), onclick: () => { picked.slot = picked.slot.replace(name, "stop"); } }, `Follow ${now.owner}'s steps`),
+  ];
 }
 
-/** @param {Hit} hit @param {boolean} live @param {boolean} [running] */
-const heading = (hit, live, running) => el("div", "heading",
+/** @param {Hit} hit @param {Content} state */
+const heading = (hit, state) => el("div", "heading",
   el("h1", "", shortFunction(hit.function), el("span", "faint", ` in ${hit.process}`)),
   el("p", "",
-    el("span", `kind ${hit.kind}`, hit.kind),
-    ` Breakpoint ${hit.breakpoint} of ${hit.owner}, at ${clockTime(hit.time)}. `,
-    live ? "The request is stopped here." : "A recording: the request has moved on. ",
-    running && "Other goroutines ran while it was copied, so shared objects may be of different moments. ",
-    hit.warning && el("span", "warning", hit.warning),
-    hit.note && el("span", "warning", hit.note)));
+    kindMark(hit.kind), " ",
+    hit.breakpoint ? [el("a", { href: link("hits", "", { breakpoint: hit.breakpoint }) }, `Breakpoint ${hit.breakpoint}`), " of"] : "By",
+    ` ${hit.owner}, at ${clockTime(hit.time)}`,
+    hit.trace && [", in trace ", el("a", { href: link("hits", "", { trace: hit.trace }), title: hit.trace }, hit.trace.slice(0, 8))], ". ", state,
+    [hit.warning, hit.note].map((text) => text && el("span", "warning", ` ${text}`))),
+  hit.message && el("p", "", el("code", "", hit.message)));
 
-/** @param {Frame} frame */
-const service = (frame) => [el("b", "service", frame.process), el("span", "faint", ` ${frame.group} on ${frame.host}`)];
-
-/**
- * @param {Frame[]} frames
- * @param {(index: number) => void} select
- */
-function stackList(frames, select) {
-  const list = el("div", { id: "stack" });
-  /** @type {HTMLDetailsElement | undefined} */
-  let fold;
-  frames.forEach((frame, index) => {
-    const before = frames[index - 1];
-    if (frame.gap) {
-      list.append(el("p", "hop warning", gapText(frame)));
-      return;
-    }
-    if (!before || before.gap || before.hop !== frame.hop || before.process !== frame.process || before.tie !== frame.tie) {
-      const caveats = el("span", "faint", frame.forwarded && ", through a proxy", frame.unproven && " (not proven to be this request)",
-        (frame.tie === "for the request of" || frame.tie === "handed over by") && ", which is now at");
-      list.append(el("p", "hop", before && el("span", "faint", `${frame.tie ?? "called by"} `), ...service(frame), caveats));
-      fold = undefined;
-    }
-    const choice = el("input", { type: "radio", name: "frame", value: String(index), onclick: () => select(index) });
-    const row = el("label", { className: "frame", title: `${frame.function}\n${frame.file}:${frame.line}` }, choice,
-      el("span", "number", String(index)), el("code", "name", frame.name ?? shortFunction(frame.function)), el("span", "faint", position(frame)));
-    if (!frame.library || index === 0) {
-      list.append(row);
-      fold = undefined;
-      return;
-    }
-    fold ??= list.appendChild(el("details", "", el("summary", "faint")));
-    fold.append(row);
-    fill(fold.children[0], count(fold.children.length - 1, "library frame"));
-  });
-  return list;
+/** @param {string} current @param {string} goroutine names the one whose stack is open, if that is not the hit's */
+function tabs(current, goroutine) {
+  /** @param {string} tab @param {string} text */
+  const tabLink = (tab, text) =>
+    el("a", { href: here({ tab, goroutine: "", ...(goroutine && { frame: "" }) }), ariaCurrent: tab === current && !goroutine ? "page" : null }, text);
+  return el("nav", { ariaLabel: "Parts of the hit" }, tabLink("", "Request"), tabLink("goroutines", "Goroutines"), tabLink("globals", "Globals"),
+    goroutine && el("a", { href: location.hash, ariaCurrent: "page" }, goroutine));
 }
 
-/** @param {Frame} frame @param {string} hit */
-function sourcePanel(frame, hit) {
-  return panel(`${position(frame)} in ${frame.process}`, loading(async () => {
-    const source = await call("source", { hit, process: frame.process, file: frame.file, sum: frame.source_sum });
-    const lines = source.text.trimEnd().split("\n");
-    const first = Math.max(1, frame.line - radius);
-    const rows = lines.slice(first - 1, frame.line + radius).map((text, i) =>
-      el("div", first + i === frame.line ? "current" : "", el("span", "number", String(first + i)), text));
-    const listing = el("pre", { id: "source", tabIndex: 0 }, ...rows);
-    requestAnimationFrame(() => {
-      listing.scrollTop = (rows[frame.line - first]?.offsetTop ?? 0) - listing.clientHeight / 2;
-    });
-    const notice = source.notice ?? (frame.line > lines.length ? "the file is shorter than the one that was built" : source.unchecked);
-    return [notice ? el("p", "warning", `Note: ${notice}.`) : false, listing];
-  }));
+/** @param {string} id */
+function stepLinks(id) {
+  record.steps = ask(`steps ${record.name}`, "steps", { hit: record.name }).data?.steps ?? record.steps;
+  const { steps } = record;
+  const at = steps.findIndex((step) => step.id === id);
+  /** @param {number} to @param {string} text */
+  const stepLink = (to, text) => el("a", { className: "button small", href: link("hit", steps[to]?.id ?? id, address().query), ariaDisabled: String(!steps[to]) }, text);
+  return steps.length > 1 && el("div", { id: "steps" }, stepLink(at - 1, "← Back"), ` Step ${at} of ${steps.length - 1} `, stepLink(at + 1, "Forward →"));
 }
 
 /**
- * @param {Call} node
- * @returns {HTMLElement}
+ * Returns the frame that the address names, or else the hit's, or else the innermost of the program's own.
+ * If a step has moved the named frame, the address follows it.
+ * @param {string} slot
+ * @param {Stack} stack
  */
-function callItem({ frames, title, on_path: onPath, tie, calls = [] }) {
-  const frame = frames?.[title];
-  return el("li", onPath ? "on-path" : "",
-    tie === "started by" && el("span", "warning", "(only started by the request above) "),
-    frame && (frame.gap
-      ? el("span", "warning", gapText(frame))
-      : el("span", "", el("b", "service", frame.process), " ", el("code", "", frame.name ?? shortFunction(frame.function)), el("span", "faint", ` ${position(frame)}`))),
-    calls.length > 0 && el("ul", "", ...calls.map(callItem)));
+function pickedFrame(slot, { frames, hit }) {
+  if (!address().query.frame) {
+    const innermost = frames.findIndex(({ gap, library, hop, file }) => !gap && hop === 0 && (!library || file === hit?.file));
+    picked = { slot, frames, index: 0 };
+    return Math.max(0, innermost);
+  }
+  const named = numberIn("frame");
+  const index = picked.slot === slot && picked.index === named && picked.frames !== frames ? sameFrame(picked.frames, named, frames) : named;
+  if (index !== named) {
+    history.replaceState(null, "", here({ frame: index }));
+  }
+  picked = { slot, frames, index };
+  return index;
+}
+
+/** @param {string} slot @param {Shown} stack @param {{process?: string, goroutine?: number}} start */
+function request(slot, stack, start) {
+  const { id, hit, frames, moment: readAt } = stack;
+  const index = pickedFrame(slot, stack);
+  const frame = frames.at(index);
+  const tree = askAt({ slot, moment: readAt, scope: { hit: id, ...start } }, "tree", "tree", {});
+  return el("div", "request",
+    panel("Stack", null, stackList(frames, index, (to) => location.assign(here({ frame: String(to) })))),
+    el("div", "",
+      frame && !frame.gap
+        ? framePanels(frame, { slot: `${slot} ${frames.length - index} ${frame.function}`, moment: readAt, scope: { hit: id, ...start, frame: index } }, index === 0 ? hit?.returned : [])
+        : panel("No frame", null, note(frame ? gapText(frame) : `This stack has no frame ${index}.`)),
+      panel("Calls in flight", null, show(tree, callTree))));
+}
+
+/** @param {Frame} frame @param {Context} context @param {Variable[]} returned by the function that a step has just left */
+function framePanels(frame, context, returned = []) {
+  const { process, group, file, line, source_sum: sum } = frame;
+  return [
+    panel(`${position(frame)} in ${process}`, el("a", { href: link("code", group, { file, line }) }, "Open in Code"),
+      sourceFile(sum ?? process, { hit: context.scope.hit, process, file, sum },
+        { line, hint: "Set a breakpoint here", pick: (n) => location.assign(link("code", group, { file, line: n, set: 1 })) })),
+    panel("Variables", null, el("div", { id: "variables" }, locals(context, frame.function, returned), expressions(context))),
+  ];
 }

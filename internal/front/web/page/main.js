@@ -1,130 +1,57 @@
-// The login, the header, and which view the address names.
+// The login, and which view the address names.
 
-import { access, call, loggedIn, logIn, logOut } from "./api.js";
-import { el, failure, fill, note, redrawer, repeat } from "./dom.js";
-import { hitView } from "./hit.js";
+import { address } from "./address.js";
+import { loggedIn, logIn } from "./api.js";
+import { codeView } from "./code.js";
+import { el, patch } from "./dom.js";
+import { header } from "./header.js";
+import { hitView, stopView } from "./hit.js";
+import { hitsView } from "./hits.js";
 import { overview } from "./overview.js";
-import { count, duration, hitLink, position } from "./text.js";
+import { drawWith, redraw } from "./readings.js";
+import { beginSession, endSession, session } from "./session.js";
+import { failure, form, note } from "./widgets.js";
 
-/** @param {string} id */
-const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+/** @type {Map<string, (subject: string) => Content>} */
+const views = new Map(Object.entries({ "": overview, code: codeView, hits: hitsView, hit: hitView, stop: stopView }));
 
-let visit = new AbortController(); // ends at logout
-let view = new AbortController(); // ends when another view is shown
-
-/** Fires "changed" when the stop does, or a variable in it, or the coordinator is lost. */
-const fleet = new EventTarget();
-
-/** Twice the longest that a coordinator takes to answer a watch. */
-const watchLimitMs = 6000;
-
-/** @param {unknown} [problem] */
-function showLogin(problem) {
-  visit.abort();
-  view.abort();
-  logOut();
-  const ticket = el("input", { id: "ticket", type: "password", placeholder: "lull1_…", autocomplete: "off", required: true });
-  const form = el("form", "panel login",
-    el("h2", "", "Log in"),
-    el("label", { htmlFor: "ticket" }, "Paste your ticket"),
-    el("div", "row", ticket, el("button", "", "Log in")),
-    problem !== undefined && failure(problem),
-    note("An administrator makes one with: lull invite --user NAME"));
-  form.onsubmit = (event) => {
-    event.preventDefault();
+function login() {
+  /** @param {Record<string, string>} fields @param {HTMLFormElement} element */
+  const submit = ({ ticket }, element) => {
+    element.reset();
     try {
-      logIn(ticket.value);
-      start();
+      logIn(ticket);
+      beginSession();
     } catch (error) {
-      showLogin(error);
+      endSession(error);
     }
   };
-  fill(part("state"));
-  fill(part("user"));
-  fill(part("view"), form);
-  ticket.focus();
+  return form({ className: "panel login" }, submit,
+    el("h1", "", "Log in"),
+    el("label", { htmlFor: "ticket" }, "Paste your ticket"),
+    el("div", "row",
+      el("input", { id: "ticket", name: "ticket", type: "password", placeholder: "lull1_…", autocomplete: "off", required: true, effect: { on: true, run: (box) => box.focus() } }),
+      el("button", "primary", "Log in")),
+    session.problem !== undefined && failure(session.problem),
+    note("An administrator makes one with ", el("code", "", "lull invite --user NAME")));
 }
 
-function route() {
+function view() {
   if (!loggedIn()) {
-    return;
+    return login();
   }
-  view.abort();
-  view = new AbortController();
-  const [, name, id = ""] = location.hash.split("/");
+  if (!session.state) { // a view is read after the state, so that no change goes unseen
+    return note(session.isLost ? "The coordinator does not answer." : "Loading…");
+  }
   try {
-    fill(part("view"), name === "hit" || name === "stop" ? hitView(decodeURIComponent(id), view.signal, fleet) : overview(view.signal));
+    const { view: name, subject } = address();
+    return el("div", { key: name }, (views.get(name) ?? (() => failure("This address names no view.")))(subject));
   } catch (error) { // a link that was damaged
-    fill(part("view"), failure(error));
+    return failure(error);
   }
 }
 
-/** @param {FleetState} state */
-function describe({ state, hit, holds = [], queued, notice }) {
-  return [
-    el("span", `pill ${state}`, state === "paused" ? "Paused" : "Running"),
-    hit && el("a", { href: hitLink(hit) }, `at ${position(hit)} in ${hit.process}`),
-    ...holds.map(({ owner, reason, expires }) =>
-      el("span", "hold", "held by ", el("b", "", owner), ` (${reason}) for up to `, el("time", { dateTime: expires }))),
-    queued > 0 && el("span", "faint", `${count(queued, "more hit")} queued`),
-    notice && el("span", "warning", notice),
-  ];
-}
-
-function countDown() {
-  for (const time of part("state").querySelectorAll("time")) {
-    time.textContent = duration((Date.parse(time.dateTime) - Date.now()) / 1000);
-  }
-}
-
-function start() {
-  visit.abort();
-  visit = new AbortController();
-  const { signal } = visit;
-  const draw = redrawer(part("state"), (/** @type {FleetState | null} */ state) =>
-    state ? describe(state) : [el("span", "pill lost", "No answer"), el("span", "", "The coordinator does not answer, so this page may be out of date.")]);
-  /** @type {FleetState | null} */
-  let last = null;
-  let isFirst = true;
-  repeat(signal, 200, async () => {
-    const before = last;
-    const limited = () => AbortSignal.any([signal, AbortSignal.timeout(watchLimitMs)]);
-    try {
-      if (!last) {
-        const user = await call("whoami", {}, limited());
-        fill(part("user"), `${user.name} (${user.role})`, el("button", { onclick: () => showLogin() }, "Log out"));
-      }
-      last = await call("watch", { after: last?.version ?? 0 }, limited());
-    } catch {
-      last = null;
-    }
-    if (signal.aborted) {
-      return;
-    }
-    draw(last);
-    countDown();
-    if (isFirst || !before && last) { // a view is read after the state, so that no change goes unseen, and again after an outage
-      route();
-    } else if (stopOf(before) !== stopOf(last)) {
-      fleet.dispatchEvent(new Event("changed"));
-    }
-    isFirst = false;
-  });
-  view.abort();
-  fill(part("view"), note("Loading…"));
-}
-
-/** @param {FleetState | null} state */
-const stopOf = (state) => state && [state.state, state.stop, state.hit?.id, state.queued, state.sets].join();
-
-const begin = () => (loggedIn() ? start() : showLogin());
-
-access.addEventListener("refused", (event) => {
-  if (!visit.signal.aborted) {
-    showLogin(/** @type {CustomEvent} */ (event).detail);
-  }
-});
-access.addEventListener("changed", begin);
-addEventListener("hashchange", route);
-setInterval(countDown, 1000);
-begin();
+addEventListener("hashchange", redraw);
+setInterval(() => document.hidden || redraw(), 1000); // for countdowns, and lists that the pointer has left
+drawWith(() => patch(document.body, [el("header", "", header()), el("main", { id: "view" }, view())]));
+beginSession();

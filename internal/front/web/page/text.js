@@ -9,8 +9,8 @@ export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? 
 /** @param {string} name with its import path */
 export const shortFunction = (name) => name.replace(/^[^([]*\//, "");
 
-/** @param {{file: string, line: number}} place */
-export const position = ({ file, line }) => `${file.split("/").slice(-2).join("/")}:${line}`;
+/** @param {{file?: string, line?: number}} place */
+export const position = ({ file = "?", line = 0 }) => `${file.split("/").slice(-2).join("/")}:${line}`;
 
 /** @param {number} seconds */
 export function duration(seconds) {
@@ -46,8 +46,18 @@ export function gapText({ gap, process, address, awaits }) {
   }
 }
 
-/** @param {Hit} hit */
-export const hitLink = (hit) => (hit.kind === "step" ? "#/stop" : `#/hit/${encodeURIComponent(hit.id)}`);
+/** @param {Frame} frame */
+export const functionOf = (frame) => frame.name ?? shortFunction(frame.function);
+
+/** @param {string} text one of the coordinator's, which begin in lower case */
+export const sentence = (text) => `${text.charAt(0).toUpperCase()}${text.slice(1)}${text.endsWith(".") ? "" : "."}`;
+
+/**
+ * Reports whether a text has what the user has typed into a filter.
+ * @param {string} text
+ * @param {string} typed
+ */
+export const matches = (text, typed) => text.toLowerCase().includes(typed.trim().toLowerCase());
 
 /** Orders names so that api-2 comes before api-10. */
 export const byName = new Intl.Collator("en", { numeric: true }).compare;

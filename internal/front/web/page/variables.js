@@ -1,63 +1,121 @@
-// A frame's variables. What is inside one is read when it is opened.
+// Variables and expressions. What is inside a value is read when it is opened, and stays open through steps and in other hits.
 
-import { call } from "./api.js";
-import { el, fill, inferredMark, loading, note } from "./dom.js";
+import { el } from "./dom.js";
+import { askAt, redraw } from "./readings.js";
+import { form, inferredMark, note, show } from "./widgets.js";
 
-/** @param {Scope} scope */
-export function variables(scope) {
-  const expr = el("input", { id: "expression", placeholder: "Go expression", ariaLabel: "Go expression", required: true, spellcheck: false });
-  const result = el("div", { id: "result" });
-  const form = el("form", "row", expr, el("button", "", "Evaluate"));
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    const asked = expr.value; // the box may have another by the time of the answer
-    fill(result, loading(async () => [item(scope, { ...(await call("eval", { ...scope, expr: asked })), name: asked })]));
+/** A string of more bytes than this may be cut short in its line. */
+const shortString = 64;
+const longestLine = 1000;
+
+/**
+ * How many pages of children each open value shows, by its path.
+ * @type {Map<string, number>}
+ */
+const opened = new Map();
+
+/** @type {Set<string>} */
+const watched = new Set();
+
+/**
+ * @param {Context} context
+ * @param {string} owner the frame's function
+ * @param {Variable[]} returned
+ */
+export const locals = (context, owner, returned) => show(askAt(context, "locals", "locals", {}), ({ variables }) => [
+  returned.map((result) => item(context, owner, { ...result, name: `(returned) ${result.name}` })),
+  variables?.length ? variables.map((variable) => item(context, owner, variable)) : note("None here."),
+]);
+
+/**
+ * Draws the value of an expression.
+ * @param {Context} context
+ * @param {string} name
+ * @param {string} expr
+ */
+export function valueOf(context, name, expr) {
+  const { data, error, isStale } = askAt(context, `= ${expr}`, "eval", { expr });
+  const value = data && !error ? data : { type: "", value: error?.message ?? "…", unavailable: true };
+  return el("div", { key: expr, className: "reading", ariaBusy: String(isStale && !error) }, item(context, "", { ...value, name }));
+}
+
+/**
+ * Draws the box for expressions, and each one that has been typed into it.
+ * @param {Context} context
+ */
+export function expressions(context) {
+  /** @param {Record<string, string>} fields @param {HTMLFormElement} element */
+  const add = ({ expr }, element) => {
+    if (expr) {
+      watched.delete(expr);
+      watched.add(expr);
+    }
+    element.reset();
   };
-  const list = loading(async () => {
-    const all = (await call("locals", scope)).variables ?? [];
-    return all.length > 0 ? all.map((variable) => item(scope, variable)) : [note("None here.")];
-  });
-  return el("div", { id: "variables" }, list, form, result);
+  return [
+    form({ className: "row" }, add,
+      el("input", { id: "expression", name: "expr", placeholder: "Go expression", ariaLabel: "Go expression", required: true, spellcheck: false, autocomplete: "off" }),
+      el("button", "", "Evaluate")),
+    el("div", { id: "result" }, [...watched].reverse().map((expr) => el("div", { key: expr, className: "watch" }, valueOf(context, expr, expr),
+      el("button", { className: "remove", ariaLabel: `Remove ${expr}`, onclick: () => { watched.delete(expr); redraw(); } })))),
+  ];
 }
 
 /**
- * @param {Scope} scope
+ * @param {Context} context
+ * @param {string} parent the path of what holds the value
  * @param {Variable} variable
- * @returns {HTMLElement}
+ * @returns {Description}
  */
-function item(scope, variable) {
-  const { name, type, value, unavailable, inferred, nested } = variable;
-  const line = [el("b", { title: type }, name), el("span", "faint", " = "), el("span", unavailable ? "faint" : "", value)];
-  if (inferred) {
-    line.push(inferredMark());
+function item(context, parent, variable) {
+  const { name, type, value, unavailable, inferred, nested, expr, len = 0 } = variable;
+  const isLongString = !nested && !unavailable && expr && len > shortString;
+  const text = isLongString ? value.slice(0, longestLine) : value; // the line ends in an ellipsis long before that
+  const line = [el("b", { title: type }, name), el("span", "faint", " = "), el("span", unavailable ? "faint" : "", text), inferred && inferredMark()];
+  if (!nested && !isLongString) {
+    return el("div", { key: name, className: "variable" }, line);
   }
-  if (!nested) {
-    return el("div", "variable", ...line);
-  }
-  const details = el("details", "variable", el("summary", "", ...line));
-  details.addEventListener("toggle", () => details.append(children(scope, variable, 0)), { once: true });
-  return details;
+  const path = `${parent}\n${name}`;
+  /** @param {Event} event */
+  const ontoggle = ({ target }) => {
+    if (/** @type {HTMLDetailsElement} */ (target).open) {
+      opened.set(path, opened.get(path) ?? 1);
+    } else {
+      opened.delete(path);
+    }
+    redraw();
+  };
+  return el("details", { key: path, className: "variable", open: opened.has(path), ontoggle }, el("summary", "", line),
+    opened.has(path) && (isLongString
+      ? show(askAt(context, `${path} ${expr}`, "eval", { expr }), (whole) => el("pre", { className: "whole", tabIndex: 0 }, whole.value))
+      : children(context, path, variable, 0, 1)));
 }
 
 /**
- * @param {Scope} scope
+ * @param {Context} context
+ * @param {string} path
  * @param {Variable} variable
- * @param {number} start
- * @returns {HTMLElement}
+ * @param {number} start the first child's index
+ * @param {number} pageNumber from 1
+ * @returns {Content}
  */
-function children(scope, variable, start) {
-  return loading(async () => {
-    const { expr, indexed, len = 0 } = variable;
-    const page = (expr ? await call("eval", { ...scope, expr, start }) : variable).children ?? [];
+function children(context, path, variable, start, pageNumber) {
+  const { expr, indexed, len = 0 } = variable;
+  /** @param {Variable} read */
+  const draw = ({ children: page = [] }) => {
     const end = start + page.length;
-    if (!expr && (page.length === 0 || (indexed && end < len))) {
-      return [...page.map((child) => item(scope, child)), note("No expression names this value, so no more of it can be read.")];
+    const items = page.map((child) => item(context, path, child));
+    const hasMore = Boolean(indexed) && end < len;
+    if (!expr) {
+      return [items, (page.length === 0 || hasMore) && note("No expression names this value, so no more of it can be read.")];
     }
     if (page.length === 0) {
-      return [note("No more of it was recorded.")];
+      return note("No more of it was recorded.");
     }
-    const more = el("button", "", `${(len - end).toLocaleString("en")} more`);
-    more.onclick = () => more.replaceWith(children(scope, variable, end));
-    return [...page.map((child) => item(scope, child)), Boolean(expr && indexed) && end < len && more];
-  });
+    const onclick = () => { opened.set(path, pageNumber + 1); redraw(); };
+    return [items, hasMore && (pageNumber < (opened.get(path) ?? 0)
+      ? children(context, path, variable, end, pageNumber + 1)
+      : el("button", { className: "small", onclick }, `${(len - end).toLocaleString("en")} more`))];
+  };
+  return expr ? show(askAt(context, `${path} ${expr} ${start}`, "eval", { expr, start }), draw) : draw(variable);
 }

@@ -1,0 +1,113 @@
+// What views read from the coordinator. A view asks for all that it needs each time it is drawn, and gets what has come so far.
+// A reading has a slot, which names its place on the page. It ends with the first drawing that does not ask for it.
+
+import { call, isPassing } from "./api.js";
+
+const retryMs = 1000;
+
+/** @typedef {Reading<any> & {question: string, isDue: boolean, isUsed: boolean, isBusy: boolean, ending: AbortController}} Slot */
+
+/** @type {Map<string, Slot>} */
+const slots = new Map();
+let draw = () => {};
+let isScheduled = false;
+
+/** @param {() => void} drawPage */
+export function drawWith(drawPage) {
+  draw = drawPage;
+  redraw();
+}
+
+/** Draws the page soon, once however often it is called until then. */
+export function redraw() {
+  if (isScheduled) {
+    return;
+  }
+  isScheduled = true;
+  setTimeout(() => {
+    isScheduled = false;
+    draw();
+    for (const [name, slot] of slots) {
+      if (!slot.isUsed) {
+        slot.ending.abort();
+        slots.delete(name);
+      }
+      slot.isUsed = false;
+    }
+  });
+}
+
+document.addEventListener("visibilitychange", redraw);
+
+/**
+ * Reads a slot again now, after the user has changed what it shows.
+ * @param {string} name
+ */
+export function refresh(name) {
+  const slot = slots.get(name);
+  if (slot) {
+    slot.isDue = true;
+    redraw();
+  }
+}
+
+/**
+ * Returns a slot's data. When the question changes, the old data stays, marked as stale, until the new has come.
+ * @template Data
+ * @param {string} name of the slot
+ * @param {unknown} question
+ * @param {(signal: AbortSignal, last: Data | undefined) => Promise<Data>} load
+ * @param {ReadOptions<Data>} options
+ * @returns {Reading<Data>}
+ */
+export function read(name, question, load, { againMs, isOutdated } = {}) {
+  const slot = slots.get(name) ?? { question: "", isStale: false, isDue: false, isUsed: true, isBusy: false, ending: new AbortController() };
+  slots.set(name, slot);
+  slot.isUsed = true;
+  const text = JSON.stringify([question]);
+  const hasChanged = text !== slot.question || Boolean(!slot.isBusy && !slot.error && isOutdated?.(slot.data));
+  if (!hasChanged && !(slot.isDue && !document.hidden)) {
+    return slot;
+  }
+  slot.ending.abort();
+  Object.assign(slot, { question: text, isStale: slot.isStale || hasChanged, isDue: false, isBusy: true, ending: new AbortController() });
+  const { signal } = slot.ending;
+  /** @param {Reading<Data>} outcome @param {number | undefined} restMs */
+  const settle = (outcome, restMs) => {
+    if (signal.aborted) {
+      return;
+    }
+    Object.assign(slot, outcome, { isBusy: false });
+    if (restMs !== undefined) {
+      setTimeout(() => signal.aborted || refresh(name), restMs);
+    }
+    redraw();
+  };
+  load(signal, slot.data).then(
+    (data) => settle({ data, error: undefined, isStale: false }, againMs?.(data)),
+    (error) => settle({ error, isStale: true }, isPassing(error) ? retryMs : undefined));
+  return slot;
+}
+
+/**
+ * Reads the answer to one call.
+ * @template {keyof Methods} Name
+ * @param {string} slot
+ * @param {Name} name
+ * @param {Methods[Name][0]} request
+ * @param {number} [everyMs] how often to ask again
+ * @returns {Reading<Methods[Name][1]>}
+ */
+export const ask = (slot, name, request, everyMs) => read(slot, request, (signal) => call(name, request, signal), { againMs: () => everyMs });
+
+/**
+ * Reads the answer to a call about a stopped process, again whenever the context's moment changes.
+ * @template {keyof Methods} Name
+ * @param {Context} context
+ * @param {string} part names the slot within the context
+ * @param {Name} name
+ * @param {Omit<Methods[Name][0], keyof Scope>} more of the request
+ * @returns {Reading<Methods[Name][1]>}
+ */
+export const askAt = ({ slot, moment, scope }, part, name, more) =>
+  read(`${slot} ${part}`, [moment, scope, more], (signal) => call(name, /** @type {Methods[Name][0]} */ ({ ...scope, ...more }), signal));

@@ -1,0 +1,109 @@
+// The form that sets a breakpoint, and what came of the last one. The page sets none that holds the fleet until someone continues, since a tab can be forgotten.
+
+import { link } from "./address.js";
+import { call } from "./api.js";
+import { kindOf, readBreakpoints, warningsOf } from "./breakpoints.js";
+import { el } from "./dom.js";
+import { readHits } from "./hits.js";
+import { redraw, refresh } from "./readings.js";
+import { hasRole, session } from "./session.js";
+import { clockTime, count, position } from "./text.js";
+import { failure, form, kindMark, note } from "./widgets.js";
+
+const kinds = [
+  { name: "snapshot", role: "snapshot", times: "1", about: "Copies each of the request's processes whole, in a pause of milliseconds." },
+  { name: "capture", role: "snapshot", times: "10", about: "Copies the request's stack and its variables, with no pause." },
+  { name: "logpoint", role: "snapshot", times: "", about: "Lists a message each time, with no pause." },
+  { name: "record", role: "debug", times: "1", about: "Takes a snapshot at each of the next steps. The fleet is paused until the last." },
+];
+
+let kind = kinds[0];
+let isSending = false;
+/** @type {{place: string, error: unknown} | undefined} */
+let refusal;
+/** @type {{breakpoint: Breakpoint, wasListed: boolean} | undefined} */
+let latest;
+
+/**
+ * @param {string} group
+ * @param {string} place a location, or empty to have the user type one
+ * @param {() => void} [close]
+ */
+export function breakpointForm(group, place, close) {
+  /** @param {Record<string, string>} fields */
+  async function submit({ location = place, condition, log, steps, times, mine }) {
+    if (isSending) {
+      return;
+    }
+    [isSending, refusal] = [true, undefined];
+    try {
+      const breakpoint = await call("break", {
+        group, location, condition, log, times: Number(times), record: Number(steps ?? 0), mine: Boolean(mine),
+        snapshot: kind.name === "snapshot", capture: kind.name === "capture",
+      });
+      latest = { breakpoint, wasListed: false };
+      close?.();
+    } catch (error) {
+      refusal = { place, error };
+    }
+    isSending = false;
+    refresh("breakpoints");
+    redraw();
+  }
+  /** @param {KeyboardEvent} event */
+  const onkeydown = (event) => {
+    if (event.key === "Escape") {
+      close?.();
+    }
+  };
+  /** @param {HTMLElement} element */
+  const enter = (element) => {
+    if (close) {
+      element.scrollIntoView({ block: "nearest" });
+      /** @type {HTMLElement | null} */ (element.querySelector(":checked, button"))?.focus({ preventScroll: true });
+    }
+  };
+  const cancel = close && el("button", { type: "button", onclick: close }, "Cancel");
+  return form({ id: "setting", onkeydown, effect: { on: place, run: enter } }, submit, hasRole("snapshot") ? [
+    el("div", "row", el("div", { className: "choices", role: "radiogroup", ariaLabel: "Kind" }, kinds.map(choice)), el("span", "faint", kind.about)),
+    el("div", "fields",
+      !place && field("Where", { name: "location", required: true, placeholder: "a function, file.go:42, or panic" }),
+      kind.name === "logpoint" && field("Message", { name: "log", required: true, placeholder: "text with {expressions}" }),
+      field("Only if", { name: "condition", placeholder: "a Go expression (optional)" }),
+      kind.name === "record" && field("Steps", { name: "steps", type: "number", min: "1", max: "1000", required: true, value: "10" }),
+      field("Hits", { name: "times", type: "number", min: "1", value: kind.times, placeholder: kind.times === "1" ? "1" : "all" })),
+    el("div", "row",
+      el("button", { className: "primary", ariaDisabled: String(isSending) }, isSending ? "Arming…" : `Set ${kind.name}`), cancel,
+      el("label", "", el("input", { type: "checkbox", name: "mine" }), " only requests with ", el("code", "", `Lull-Tag: ${session.user?.name}`))),
+    refusal?.place === place && failure(refusal.error),
+  ] : el("div", "row", el("span", "warning", `Your role is ${session.user?.role}. Ask an administrator for the role snapshot, which may set breakpoints.`), cancel));
+}
+
+/** @param {string} label @param {Properties<HTMLInputElement>} properties */
+const field = (label, properties) => el("label", `field ${properties.type ? "short" : "long"}`, label, el("input", { spellcheck: false, autocomplete: "off", ...properties }));
+
+/** @param {typeof kind} option */
+const choice = (option) => el("label", { title: hasRole(option.role) ? option.about : `It needs the role ${option.role}.` },
+  el("input", { type: "radio", name: "kind", value: option.name, checked: option === kind, disabled: !hasRole(option.role), onchange: () => { kind = option; redraw(); } }),
+  option.name);
+
+/**
+ * Says whether the last breakpoint that the user set in a group has been hit.
+ * @param {string} group
+ */
+export function outcome(group) {
+  if (latest?.breakpoint.group !== group || latest.breakpoint.owner !== session.user?.name) {
+    return note("Click a line to set a snapshot, a capture or a logpoint on it.");
+  }
+  const { breakpoint } = latest;
+  const { id, file, line = 0, armed } = breakpoint;
+  const hit = readHits({ breakpoint: id }, 1).data?.rows[0];
+  const isListed = Boolean(readBreakpoints().data?.breakpoints.some((b) => b.id === id));
+  latest.wasListed ||= isListed;
+  const state = hit ? `${hit.kind === "undecided" ? "may have been" : "was"} hit at ${clockTime(hit.time)}. `
+    : latest.wasListed && !isListed ? "has ended." : `waits in ${count(armed, "process")}.`;
+  return el("p", "", kindMark(kindOf(breakpoint)), ` Breakpoint ${id} at ${file ? position({ file, line }) : breakpoint.location} ${state}`,
+    hit && el("a", { className: "button primary small", href: hit.kind === "log" ? link("hits", "", { breakpoint: id }) : link("hit", hit.id) },
+      hit.kind === "log" ? "List the messages" : "Open the hit"),
+    warningsOf(breakpoint));
+}

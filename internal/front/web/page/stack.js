@@ -1,0 +1,63 @@
+// A stack across services, with a heading at each hop, and library frames folded.
+
+import { el } from "./dom.js";
+import { count, functionOf, gapText, position } from "./text.js";
+import { reveal } from "./widgets.js";
+
+/**
+ * Returns the index in a new stack of the frame that was picked in an old one, or 0 if that call has returned.
+ * A step changes the inner end of a stack, so of several calls of the function, the one at the same height is meant.
+ * @param {Frame[]} before
+ * @param {number} index
+ * @param {Frame[]} after
+ */
+export function sameFrame(before, index, after) {
+  const picked = before[index];
+  const level = index + after.length - before.length;
+  const alike = [...after.keys()].filter((i) => after[i].process === picked?.process && after[i].function === picked.function);
+  return index === 0 ? 0 : alike.sort((a, b) => Math.abs(a - level) - Math.abs(b - level))[0] ?? 0;
+}
+
+/** @param {Frame} frame @param {boolean} isFirst */
+const hopHeading = (frame, isFirst) => el("p", "hop",
+  !isFirst && el("span", "faint", `${frame.tie ?? "called by"} `), el("b", "service", frame.process),
+  el("span", "faint", ` ${frame.group} on ${frame.host}`, frame.forwarded && ", through a proxy", frame.unproven && " (not proven to be this request)",
+    (frame.tie === "for the request of" || frame.tie === "handed over by") && ", which is now at"));
+
+/**
+ * @param {Frame[]} frames
+ * @param {number} picked
+ * @param {(index: number) => void} pick
+ */
+export function stackList(frames, picked, pick) {
+  /** @type {(Description | number[])[]} */
+  const parts = []; // an array is a run of library frames
+  /** @param {number} index */
+  const choice = (index, frame = frames[index]) =>
+    el("label", { key: frames.length - index, className: "frame", title: `${frame.function}\n${frame.file}:${frame.line}` },
+      el("input", { type: "radio", name: "frame", value: String(index), checked: index === picked, onclick: () => pick(index) }),
+      el("span", "number", String(index)), el("code", "name", functionOf(frame)), el("span", "faint", position(frame)));
+  frames.forEach((frame, index) => {
+    const before = frames[index - 1];
+    if (frame.gap) {
+      parts.push(el("p", "hop warning", gapText(frame)));
+      return;
+    }
+    if (!before || before.gap || before.hop !== frame.hop || before.process !== frame.process || before.tie !== frame.tie) {
+      parts.push(hopHeading(frame, !before));
+    }
+    const last = parts.at(-1);
+    if (!frame.library || index === 0) {
+      parts.push(choice(index));
+    } else if (Array.isArray(last)) {
+      last.push(index);
+    } else {
+      parts.push([index]);
+    }
+  });
+  /** @param {number[]} run */
+  const fold = (run, hasPicked = run.includes(picked)) =>
+    el("details", { key: frames.length - run[0], effect: { on: hasPicked, run: (details) => { details.open ||= hasPicked; } } },
+      el("summary", "faint", count(run.length, "library frame")), run.map((index) => choice(index)));
+  return el("div", { id: "stack", effect: { on: picked, run: (box) => reveal(box, ".frame:has(:checked)") } }, parts.map((part) => (Array.isArray(part) ? fold(part) : part)));
+}
