@@ -68,8 +68,15 @@ Signals (`struct{}`, `bool`, or no variable), receives inside a job (free lists)
 ## Size limits
 
 The prototype's header got messages at `max_payload` and at a stream's `MaxMsgSize` refused. Limits that the client knows are checked. A stream's is learnt only from its refusal,
-so an acknowledged publish is sent again unmarked. For the rest there is only a guess that limits are round numbers, which the manual states.
-Asking the broker would add traffic and need permissions that a producer may lack.
+so an acknowledged publish is sent again unmarked.
+
+| For the rest | Why or why not |
+|---|---|
+| Keep clear of round sizes | The first design. [It lost messages](bugs/token-passes-unknown-limit.md). |
+| Ask the broker | It needs permissions that a producer may lack, the first message must wait, and a limit can change. |
+| Remember offsets or digests in the sender | The consumer would not know the tag, so `--mine` could not cross. |
+| **NATS: the reply subject** | No limit counts it. A stream does not store it, so a plain publish leads to no stream's consumer. |
+| **Kafka: send a refused batch again** | It needs an answer, so producers that ask for none get no token. That is kafka-go's default, so there lull asks. |
 
 ## What it costs
 

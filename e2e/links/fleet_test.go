@@ -210,7 +210,7 @@ func headingsFor(route string) (hops [][]string) {
 			hops = append(hops, []string{"sent earlier by " + from, "sent by " + from})
 		case "request": // its sender may have given up, or have had the answer before a capture came
 			hops = append(hops, []string{from, "sent earlier by " + from})
-		case "publish", "fetch", "franz", "kafkago", "sarama", "sarama-async":
+		case "publish", "largest", "fetch", "franz", "kafkago", "sarama", "sarama-async":
 			hops = append(hops, []string{"sent earlier by " + from})
 		default:
 			hops = append(hops, []string{from})

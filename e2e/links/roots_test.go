@@ -26,7 +26,8 @@ func TestConsumerIsNoRoot(t *testing.T) {
 	f := rig.Start(t, fleettest.Config{Hosts: 1})
 	f.Admin.Do("break", "consumer", "main.handle")
 	for way, want := range map[string]api.Gap{
-		"dial": api.GapUntraced, "connect": api.GapUntraced, "accept": api.GapUntraced, "datagram": api.GapUntraced, "write": "", "call": "",
+		"dial": api.GapUntraced, "connect": api.GapUntraced, "accept": api.GapUntraced, "datagram": api.GapUntraced, "write": "",
+		"call": api.GapUntraced, "c": api.GapUntraced,
 	} {
 		rig.Must(f.Hosts[0].Launch("consumer", way, program, way, peer.Addr().String()))
 		f.Admin.Wait()

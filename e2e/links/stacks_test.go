@@ -11,7 +11,6 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 )
 
 // everyHop crosses HTTP, Node, gRPC, NATS, Kafka and raft.
@@ -200,7 +199,10 @@ func checkPools(f *fleet) {
 	f.Admin.Finish()
 
 	f.Admin.Do("break", "relay", "main.leaf")
-	for _, route := range []string{"pool-batch:door", "reassigned:a", "wrapped:a", "paired:a", "flushed:a", "copied:a"} {
+	for _, route := range []string{
+		"pool-batch:door", "reassigned:a", "wrapped:a", "paired:a", "flushed:a", "copied:a",
+		"kept-mapped:a", "kept-behind:a", "kept-listed:a", "kept-queued:a", "kept-last:a",
+	} {
 		_, first := f.send(route)
 		_, second := f.send(route)
 		for range 2 {
@@ -215,10 +217,11 @@ func checkPools(f *fleet) {
 	}
 }
 
-// Messages at a server's, a stream's and a producer's limit arrive, with no token.
+// Messages at a server's, a stream's and a producer's limit arrive, with no token if that would count.
 func checkSizes(f *fleet) {
 	f.Admin.Do("break", "relay", "main.leaf")
-	for _, route := range []string{"largest:a", "tight:a", "franz-largest:a"} {
+	f.stopOn("largest:a", func(int, *api.Hit) { f.checkWhole("largest:a", f.stack("")) })
+	for _, route := range []string{"tight:a", "franz-largest:a"} {
 		f.stopOn(route, func(int, *api.Hit) {
 			if got := headings(f.stack("")); !slices.Equal(got, []string{"untraced"}) {
 				f.t.Errorf("%s has the headings %q", route, got)
@@ -228,9 +231,12 @@ func checkSizes(f *fleet) {
 	f.Admin.Finish()
 
 	f.Admin.Do("break", "relay", "main.leaf", "--capture")
-	_, request := f.request(f.t.Context(), "tight-unacknowledged:a")
-	t := f.t
-	knownbug.Expect(t, "token-passes-unknown-limit", do(request))
+	for _, way := range []string{"unacknowledged", "archived", "franz", "kafkago", "kafkago-unacknowledged", "sarama", "sarama-idempotent"} {
+		_, request := f.request(f.t.Context(), "tight-"+way+":a")
+		if err := do(request); err != nil {
+			f.t.Error(err)
+		}
+	}
 }
 
 // What a consumer does between two messages is for neither, by whichever way it left the first.

@@ -84,6 +84,8 @@ type Frame struct {
 	Unproven bool `json:"unproven,omitempty"`
 	// Forwarded, in a hop's first frame, says that its call went through something without hooks, such as a proxy.
 	Forwarded bool `json:"forwarded,omitempty"`
+	// MayBeFetched, in the last frame of a stack that ends with no gap, says that its process may have fetched the work, as one that polls a queue does.
+	MayBeFetched bool `json:"may_be_fetched,omitempty"`
 	// Address, in a foreign gap, is where the call below it came from.
 	Address string `json:"address,omitempty"`
 	// Awaits is set in a frame that reads from a database, and in the gap that stands for that.

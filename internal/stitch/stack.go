@@ -47,6 +47,11 @@ func Stack(ctx context.Context, first api.Segment, fetch Fetch) []api.Frame {
 		}
 		below, hop = h.segment, hop+1
 	}
+	// A call is a request that began in its caller. Work that has made none may still be a part of whatever it was fetched from.
+	if last := len(frames) - 1; hop == 1 && last >= 0 && frames[last].MayBeFetched {
+		frames[last].MayBeFetched = false
+		frames = append(frames, api.Frame{Gap: api.GapUntraced, Process: frames[last].Process, Group: frames[last].Group, Host: frames[last].Host})
+	}
 	return frames
 }
 

@@ -41,6 +41,8 @@ type Chain struct {
 	// Hijacked says that it is Unproven since the request has become a connection, such as a WebSocket.
 	Hijacked bool `json:",omitzero"`
 	Origin   Origin
+	// MayBeFetched says of a Root that its process has had replies or has called C, so it may have fetched the work.
+	MayBeFetched bool `json:",omitzero"`
 	// Trace is the request's, if it came with one.
 	Trace TraceID `json:",omitzero"`
 	// Token is what the request came with. Only its Tag is set unless Origin is Remote.
@@ -279,7 +281,7 @@ func (p *Process) chain(line []record, work claim) (Chain, error) {
 	if work.request == 0 {
 		now, err := readCore(p.mem, p.coreAddr)
 		if err == nil && !now.serves {
-			c.Origin = Root
+			c.Origin, c.MayBeFetched = Root, now.fetches
 		}
 		return c, err
 	}

@@ -40,7 +40,7 @@ func readWord(mem io.ReaderAt, addr uint64) (uint64, error) {
 
 type core struct {
 	incarnation                           Incarnation
-	serves, traces, outdated              bool
+	serves, fetches, traces, outdated     bool
 	stateOffset, goidOffset, statusOffset uint64
 	gSize                                 uint64 // of the part that is read
 	allGs, allGCount                      uint64
@@ -70,6 +70,7 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 	found := core{
 		incarnation:  Incarnation(b.u64(unsafe.Offsetof(c.Incarnation))),
 		serves:       b.u64(unsafe.Offsetof(c.Serves)) != 0,
+		fetches:      version == abi.LullVersion && b.u64(unsafe.Offsetof(c.Fetches)) != 0,
 		outdated:     version < abi.LullVersion,
 		traces:       b.u64(unsafe.Offsetof(c.Traces)) != 0,
 		stateOffset:  b.u64(unsafe.Offsetof(c.StateOffset)),

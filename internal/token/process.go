@@ -56,7 +56,7 @@ const (
 	// Untraced means that there is, or may be, a caller that lull cannot name:
 	// a peer without hooks, or work that was handed over with no context.
 	Untraced Origin = iota
-	// Root means that the work began here.
+	// Root means that no call or message has brought the work.
 	Root
 	// Remote means that the token names the caller.
 	Remote

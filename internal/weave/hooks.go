@@ -92,6 +92,7 @@ var runtimePlan = plan{
 		{in: "allgadd", at: before("append"), code: "$0.lull.Record.Index = uint32(len(allgs))"},
 		{in: "newproc1", at: before("gostartcallfn"), code: "lullStart(newg, $1)"},
 		{in: "*", at: afterEach("p.recovered = true"), code: "lullRecovered(p.arg)"},
+		{in: "cgocall", at: entry, code: "if $0 != _cgo_notify_runtime_init_done { lullMayFetch() }"},
 		{in: "gdestroy", at: before("dropg"), code: "lullExit($0)"},
 		{in: "sync_runtime_SemacquireWaitGroup", at: before("semacquire1"), code: "getg().lull.Record.Joins++"},
 		{in: "sync_runtime_SemacquireWaitGroup", at: after("semacquire1"), code: "getg().lull.Record.Joins++"},

@@ -6,13 +6,18 @@ package weave
 // messageField holds what a message came with.
 const messageField = "lull *lullMessage"
 
+// storing is for the publishes that a stream acknowledges.
+const storing = "defer lullSetStoring(lullSetStoring(true))"
+
 var natsPlan = plan{
 	transport: "NATS",
 	added:     []string{"message.go", "nats.go"},
 	hooks: []hook{
 		{in: "Msg", at: lastField, code: messageField},
 		{in: "Conn", at: lastField, code: "lull lullUnanswered"},
-		{in: "Conn.publish", at: after("Lock"), code: "hdr = $recv.lullMark(subj, reply, hdr, data)"},
+		{in: "Conn.publish", at: after("Lock"), code: "reply, hdr = $recv.lullMark(subj, reply, hdr, data)"},
+		{in: "js.PublishMsg", at: entry, code: storing},
+		{in: "js.PublishMsgAsync", at: entry, code: storing},
 		{in: "Conn.request", at: entry, code: "defer $recv.lullRequest(nil, $0).End()"},
 		{in: "Conn.requestWithContext", at: entry, code: "defer $recv.lullRequest($0, $1).End()"},
 		{in: "Msg.Respond", at: entry, code: "defer lullRespond().End()"},
@@ -24,7 +29,11 @@ var natsPlan = plan{
 	},
 }
 
-var jetStreamPlan = plan{transport: "NATS JetStream", added: []string{"nats_jetstream.go"}}
+var jetStreamPlan = plan{
+	transport: "NATS JetStream",
+	added:     []string{"nats_jetstream.go"},
+	hooks:     []hook{{in: "jetStream.PublishMsg", at: entry, code: storing}, {in: "jetStream.PublishMsgAsync", at: entry, code: storing}},
+}
 
 var franzPlan = plan{
 	transport: "Kafka with franz-go",
@@ -33,6 +42,7 @@ var franzPlan = plan{
 		{in: "Record", at: lastField, code: messageField},
 		{in: "Client.produce", at: before("userSize"), code: "$1.lullMark($0, $recv)"},
 		{in: "Client.finishRecordPromise", at: after("userSize"), code: "$0.Record.lullUnmark()"},
+		{in: "sink.handleReqRespBatch", at: entry, code: "if batch.lullRepeats(rp.ErrorCode) { return false, false }"},
 		{in: "*.maybeKeepRecord", at: entry, code: "$1.lullReceive()"},
 	},
 }
@@ -43,6 +53,7 @@ var kafkaGoPlan = plan{
 	hooks: []hook{
 		{in: "Message", at: lastField, code: messageField},
 		{in: "Writer.WriteMessages", at: before("batchMessages"), code: "$1 = $recv.lullMark($0, $1)"},
+		{in: "partitionWriter.writeBatch", at: insteadOf("ptw.w.produce"), code: "ptw.w.lullProduce"},
 		{in: "Batch.ReadMessage", at: afterEach("msg.Headers = headers"), code: "msg.lullReceive()"},
 	},
 }
@@ -55,6 +66,7 @@ var saramaPlan = plan{
 		{in: "ProducerMessage", at: lastField, code: "lullToken []byte; lullMarked bool"},
 		{in: "syncProducer.*", at: afterEach("msg.expectation = expectation"), code: "msg.lullSentWith($0)"},
 		{in: "asyncProducer.dispatcher", at: before("ByteSize"), code: "msg.lullMark($recv.conf)"},
+		{in: "brokerProducer.handleSuccess", at: entry, code: "$recv.lullRepeat($0, $1)"},
 		{in: "ProducerMessage.clear", at: entry, code: "$recv.lullUnmark()"},
 		{in: "partitionConsumer.parseRecords", at: after("ConsumerMessage"), code: "$lhs[len($lhs)-1].lullReceive()"},
 	},

@@ -69,6 +69,9 @@ func (p *Printer) Stack(stack api.Stack, options StackOptions) {
 		}
 		i = next
 	}
+	if len(frames) > 0 && frames[len(frames)-1].MayBeFetched {
+		p.line(faint.of("    ↑  no call led here, though this process may have fetched the work itself"))
+	}
 	if hit := stack.Hit; hit != nil && hit.Kind != api.HitStep && options.Address != "" {
 		p.line()
 		p.line(faint.of("https://%s/#/hit/%s", options.Address, url.PathEscape(hit.ID)))

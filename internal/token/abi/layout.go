@@ -50,6 +50,8 @@ type LullCore struct {
 	Wanted uint64
 	// Outbox is nil until a message has been given a token.
 	Outbox *LullOutbox
+	// Fetches is set once a call of the process's own has ended, or it has called C. Either may have brought it work.
+	Fetches uint64
 }
 
 // A LullMarkedCall lets a step name the servers that it could not enter.
@@ -134,6 +136,8 @@ type LullRecord struct {
 	// Job is the goroutine that sent the value which this turn of a worker's loop is for, and JobFrom the channel.
 	Job     LullMoment
 	JobFrom uintptr
+	// Stores is set inside a publish that a stream will acknowledge or refuse.
+	Stores bool
 
 	// Asked is zero unless a server has called a handler on this goroutine.
 	Asked LullAsked

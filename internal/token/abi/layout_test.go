@@ -17,7 +17,7 @@ var layouts = map[int]string{
 	6: "813434f6b727b54f",
 	7: "716a5099dddad206",
 	8: "ffe3f31d6ca0c1c0",
-	9: "4cc045a6d27bbb38",
+	9: "e21d79977d613d61",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {

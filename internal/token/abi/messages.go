@@ -51,20 +51,3 @@ type LullStack struct {
 
 // LullStackOf takes a message's ID.
 func LullStackOf(id uint64) uint64 { return id >> LullNumberBits % LullMaxStacks }
-
-// LullNearLimit reports whether more bytes could take a message past a size at which people set a
-// broker's limit, which no client is told. Those are the powers of 2, and 1, 2 and 5 times those of 10.
-func LullNearLimit(size, more int) bool {
-	crosses := func(limit int) bool { return size <= limit && limit < size+more }
-	for limit := 1 << 10; limit < size+more; limit *= 2 {
-		if crosses(limit) {
-			return true
-		}
-	}
-	for limit := 1000; limit < size+more; limit *= 10 {
-		if crosses(limit) || crosses(2*limit) || crosses(5*limit) {
-			return true
-		}
-	}
-	return false
-}

@@ -2,7 +2,11 @@
 
 package kafka
 
-import "sync"
+import (
+	"context"
+	"errors"
+	"sync"
+)
 
 // LullMessage returns what the message came with.
 func (m *Message) LullMessage() *sync.LullMessage {
@@ -20,16 +24,52 @@ func (w *Writer) lullMark(ctx sync.LullContext, messages []Message) []Message {
 	}
 	token, marked := Header{Key: sync.LullField, Value: call.Text()}, append([]Message(nil), messages...)
 	for i := range marked {
-		// This size has some framing in it, and a broker's limit counts other framing.
-		m := &marked[i]
-		if size := int(m.totalSize()); sync.Lull.Fits(size-lullFraming, sync.LullKafkaRoom+lullFraming, int(w.batchBytes())) {
+		if m := &marked[i]; int64(m.totalSize())+sync.LullKafkaRoom <= w.batchBytes() {
 			m.Headers = append(m.Headers[:len(m.Headers):len(m.Headers)], token)
 		}
 	}
 	return marked
 }
 
-const lullFraming = 30
+// lullProduce sends a batch, and sends it again with no tokens if it was too large. It takes them out in any case.
+func (w *Writer) lullProduce(key topicPartition, batch *writeBatch) (*ProduceResponse, error) {
+	marked := batch.lullUnmark()
+	if marked == nil {
+		return w.produce(key, batch)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), w.writeTimeout())
+	defer cancel()
+	request := ProduceRequest{Partition: int(key.partition), Topic: key.topic, RequiredAcks: w.RequiredAcks, Compression: w.Compression, Records: &writerRecords{msgs: marked}}
+	if w.RequiredAcks == RequireNone { // or else a refusal would go unseen
+		request.RequiredAcks = RequireOne
+	}
+	response, err := w.client(w.writeTimeout()).Produce(ctx, &request)
+	var refusal Error
+	if response != nil && errors.As(response.Error, &refusal) && sync.LullIsTooLarge(int(refusal)) {
+		return w.produce(key, batch)
+	}
+	if w.RequiredAcks == RequireNone {
+		return nil, err
+	}
+	return response, err
+}
+
+// lullUnmark returns the messages as they were, or nil if none had a token.
+func (b *writeBatch) lullUnmark() (marked []Message) {
+	for i := 0; i < len(b.msgs) && sync.Lull.HasSent(); i++ {
+		m, last := &b.msgs[i], len(b.msgs[i].Headers)-1
+		if last < 0 || m.Headers[last].Key != sync.LullField {
+			continue
+		}
+		if marked == nil {
+			marked = append(marked, b.msgs...)
+		}
+		if m.Headers = m.Headers[:last]; last == 0 {
+			m.Headers = nil
+		}
+	}
+	return marked
+}
 
 func (m *Message) lullReceive() {
 	var receipt sync.LullReceipt

@@ -53,29 +53,74 @@ func lullRespond() (outer sync.LullCall) {
 	return sync.LullCall{}.Await()
 }
 
-// lullMark returns a message's headers, with a token if one is wanted and fits. The connection is locked.
-func (nc *Conn) lullMark(subject, reply string, header, data []byte) []byte {
-	if !sync.Lull.MayMark() || !nc.info.Headers || !nc.lullIsWork(subject) {
-		return header
+// A stream has a size limit that no client is told, and drops a larger message in silence unless it acknowledges that.
+// So only JetStream's publishes have their token in a header. Others have it at the end of the reply subject, which counts towards no such limit.
+const (
+	lullReplyKey = "lull-"
+	// lullTailLen is that of the key, the token, and the two letters of lullSubjectSum.
+	lullTailLen = len(lullReplyKey) + sync.LullShortLen + 2
+	// lullLongestSubjects keeps well within a server's limit on a line, and lullLongestHeader is a stream's.
+	lullLongestSubjects, lullLongestHeader = 450, 1<<16 - 1
+)
+
+func lullSetStoring(stores bool) bool { return sync.Lull.SetStoring(stores) }
+
+// lullMark returns a message's reply subject and headers, with a token if one is wanted and has a place. The connection is locked.
+func (nc *Conn) lullMark(subject, reply string, header, data []byte) (string, []byte) {
+	if !sync.Lull.MayMark() || !nc.lullIsWork(subject) {
+		return reply, header
 	}
+	if sync.Lull.IsStoring() {
+		return reply, nc.lullMarkHeader(subject, reply, header, data)
+	}
+	// Only the connection's own subscription to replies takes any last word. A request that is passed on may have a tail already.
+	takesTail := reply == "" || nc.respSubPrefix != "" && strings.HasPrefix(reply, nc.respSubPrefix) && lullTailOf(reply) == ""
+	if !takesTail || len(subject)+len(reply) > lullLongestSubjects {
+		return reply, header
+	}
+	call := sync.Lull.Awaited()
+	if call.ID == 0 {
+		return reply, header
+	}
+	if reply == "" {
+		reply = InboxPrefix
+	}
+	return reply + lullReplyKey + string(call.Text()) + lullSubjectSum(subject), header
+}
+
+// lullSubjectSum lets a receiver notice that a reply subject has been passed on with another message.
+func lullSubjectSum(subject string) string {
+	const letters = 26
+	sum := 0
+	for i := 0; i < len(subject); i++ {
+		sum = (sum*31 + int(subject[i])) % (letters * letters)
+	}
+	return string([]byte{'a' + byte(sum/letters), 'a' + byte(sum%letters)})
+}
+
+// lullTailOf returns what lullMark has added to a reply subject, or "".
+func lullTailOf(reply string) string {
+	if at := len(reply) - lullTailLen; at > 0 && strings.HasPrefix(reply[at:], lullReplyKey) {
+		return reply[at:]
+	}
+	return ""
+}
+
+func (nc *Conn) lullMarkHeader(subject, reply string, header, data []byte) []byte {
 	own := header
 	if len(own) == 0 {
 		own = []byte(lullNoHeader)
 	}
-	size := len(header) + len(data)
-	more := len(own) - len(header) + len(lullLine) + sync.LullShortLen
-	// A stream may have a lower limit than the server. It says so only if the message has a reply subject.
-	if int64(size+more) > nc.info.MaxPayload || reply == "" && !sync.Lull.Fits(size, more, size+more) {
+	size := len(own) + len(lullLine) + sync.LullShortLen
+	if !nc.info.Headers || reply == "" || size > lullLongestHeader || int64(size+len(data)) > nc.info.MaxPayload {
 		return header
 	}
 	call, at := sync.Lull.Awaited(), bytes.Index(own, []byte("\r\n"))
 	if call.ID == 0 || at < 0 {
 		return header
 	}
-	if reply != "" {
-		nc.lull.add(subject, reply, header, data)
-	}
-	marked := append(append(make([]byte, 0, len(header)+more), own[:at]...), lullLine...)
+	nc.lull.add(subject, reply, header, data)
+	marked := append(append(make([]byte, 0, size), own[:at]...), lullLine...)
 	return append(append(marked, call.Text()...), own[at:]...)
 }
 
@@ -159,10 +204,21 @@ func (a *lullArrival) decode(block []byte) (Header, error) {
 	return header, err
 }
 
-// message is nil for a reply. A message from a stream has a reply subject of the server's.
+// message takes any token out of a message's subjects. It returns nil for a reply.
 func (a *lullArrival) message(nc *Conn, m *Msg) *sync.LullMessage {
 	if !nc.lullIsWork(m.Subject) {
+		if sync.Lull.HasSent() {
+			m.Subject = strings.TrimSuffix(m.Subject, lullTailOf(m.Subject))
+		}
 		return nil
 	}
-	return a.Message(m.Reply != "" && m.Reply[0] != '$')
+	if tail := lullTailOf(m.Reply); tail != "" && a.Read(sync.LullField, []byte(tail[len(lullReplyKey):][:sync.LullShortLen])) {
+		if !strings.HasSuffix(tail, lullSubjectSum(m.Subject)) {
+			a.Forwarded()
+		}
+		if m.Reply == InboxPrefix+tail { // a request keeps its tail, since its receiver may be allowed to answer on no other subject
+			m.Reply = ""
+		}
+	}
+	return a.Message(m.Reply != "" && m.Reply[0] != '$') // a message from a stream has a reply subject of the server's
 }

@@ -11,3 +11,5 @@ func (m *jetStreamMsg) LullMessage() *sync.LullMessage {
 	}
 	return m.msg.LullMessage()
 }
+
+func lullSetStoring(stores bool) bool { return sync.Lull.SetStoring(stores) }

@@ -86,6 +86,16 @@ func LullEnd(outer LullCall) {
 	gp := getg()
 	gp.lull.Record.Call = outer
 	gp.lull.Sheltered--
+	lullMayFetch()
+}
+
+// lullMayFetch notes that the process may get work which no call brings, as one that polls a queue does.
+//
+//go:nosplit
+func lullMayFetch() {
+	if lullCore.Fetches == 0 {
+		atomic.Store64(&lullCore.Fetches, 1)
+	}
 }
 
 // LullKeepOpen lets the call that this goroutine has begun outlast the wait, until LullClose.

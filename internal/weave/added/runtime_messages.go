@@ -133,10 +133,15 @@ func (call LullCall) Text() []byte {
 	return text[:LullShortLen:LullShortLen]
 }
 
-// Fits reports whether a token, with the protocol's framing, can be added to a message of some size.
-func (LullMessages) Fits(size, more, limit int) bool {
-	return size+more <= limit && !LullNearLimit(size, more)
+// SetStoring says whether this goroutine is inside a publish that a stream will acknowledge or refuse. It returns what was said before.
+func (LullMessages) SetStoring(stores bool) (before bool) {
+	r := getg().lull.Record
+	before, r.Stores = r.Stores, stores
+	return before
 }
+
+// IsStoring returns what SetStoring was told.
+func (LullMessages) IsStoring() bool { return getg().lull.Record.Stores }
 
 // HoldReply delays the answer to this goroutine's message while the agent reads its senders.
 func (LullMessages) HoldReply() { LullHold(nil) }
@@ -209,6 +214,9 @@ func (r *LullReceipt) Read(name string, value []byte) (isToken bool) {
 	r.isRead = true
 	return isToken
 }
+
+// Forwarded notes that something without hooks has passed the token on.
+func (r *LullReceipt) Forwarded() { r.token.Forwarded = true }
 
 // Message returns what the headers said. A request is a message whose sender waits for the receiver's answer.
 func (r *LullReceipt) Message(isRequest bool) *LullMessage {

@@ -37,13 +37,11 @@ func (m *ProducerMessage) lullMark(config *Config) {
 	}
 	m.lullUnmark()
 	token := m.lullToken
-	if m.lullToken = nil; token == nil || !config.Version.IsAtLeast(V0_11_0_0) {
+	if m.lullToken = nil; token == nil || !config.Version.IsAtLeast(V0_11_0_0) || config.Producer.RequiredAcks == NoResponse {
 		return
 	}
-	// This size has the most framing that a record can have, and a broker's limit counts what it does have.
 	const recordVersion = 2
-	size := m.ByteSize(recordVersion)
-	if sync.Lull.Fits(size-maximumRecordOverhead, sync.LullKafkaRoom+maximumRecordOverhead, config.Producer.MaxMessageBytes) {
+	if m.ByteSize(recordVersion)+sync.LullKafkaRoom <= config.Producer.MaxMessageBytes {
 		m.Headers = append(m.Headers[:len(m.Headers):len(m.Headers)], RecordHeader{Key: []byte(sync.LullField), Value: token})
 		m.lullMarked = true
 	}
@@ -57,6 +55,36 @@ func (m *ProducerMessage) lullUnmark() {
 		}
 	}
 	m.lullMarked = false
+}
+
+// lullRepeat sends each batch that was too large again, with no tokens, and puts the new answer in place of the refusal.
+func (bp *brokerProducer) lullRepeat(sent *produceSet, response *ProduceResponse) {
+	if response == nil || !sync.Lull.HasSent() {
+		return
+	}
+	sent.eachPartition(func(topic string, partition int32, set *partitionSet) {
+		block := response.GetBlock(topic, partition)
+		if block == nil || !sync.LullIsTooLarge(int(block.Err)) || !set.lullUnmark() {
+			return
+		}
+		alone := *sent
+		alone.msgs = map[string]map[int32]*partitionSet{topic: {partition: set}}
+		answer, err := bp.broker.Produce(alone.buildRequest())
+		if block.Err = ErrRequestTimedOut; err == nil && answer.GetBlock(topic, partition) != nil { // the producer retries after that error
+			*block = *answer.GetBlock(topic, partition)
+		}
+	})
+}
+
+func (set *partitionSet) lullUnmark() (hadTokens bool) {
+	batch := set.recordsToSend.RecordBatch
+	for i, m := range set.msgs {
+		if m.lullMarked {
+			m.lullUnmark()
+			batch.Records[i].Headers, batch.compressedRecords, hadTokens = batch.Records[i].Headers[:len(m.Headers)], nil, true
+		}
+	}
+	return hadTokens
 }
 
 func (m *ConsumerMessage) lullReceive() {

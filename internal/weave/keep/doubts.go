@@ -66,21 +66,6 @@ func (m *messageEditor) messagesIn(stmt ast.Stmt) (variables []types.Object, unn
 	var visit func(ast.Node) bool
 	visit = func(node ast.Node) bool {
 		switch node := node.(type) {
-		case *ast.FuncLit:
-			return false
-		case *ast.BlockStmt:
-			return len(node.List) > 0 && (is[*ast.CaseClause](node.List[0]) || is[*ast.CommClause](node.List[0]))
-		case *ast.CaseClause:
-			eachNode(node.List, visit)
-			return false
-		case *ast.CommClause:
-			if node.Comm != nil {
-				ast.Inspect(node.Comm, visit)
-			}
-			return false
-		case *ast.AssignStmt:
-			eachNode(node.Rhs, visit)
-			return false
 		case *ast.Ident:
 			if v := m.messageNamed(node); v != nil && !slices.Contains(variables, v) {
 				variables = append(variables, v)
@@ -91,10 +76,32 @@ func (m *messageEditor) messagesIn(stmt ast.Stmt) (variables []types.Object, unn
 			value := m.Types[node.(ast.Expr)]
 			unnamed = unnamed || value.IsValue() && isMessage(firstType(value.Type))
 		}
-		return true
+		return inHead(node, visit)
 	}
 	ast.Inspect(stmt, visit)
 	return variables, unnamed
+}
+
+// inHead ends a function for ast.Inspect that is to visit only what a statement reads outside its blocks.
+func inHead(node ast.Node, visit func(ast.Node) bool) bool {
+	switch node := node.(type) {
+	case *ast.FuncLit:
+		return false
+	case *ast.BlockStmt:
+		return len(node.List) > 0 && (is[*ast.CaseClause](node.List[0]) || is[*ast.CommClause](node.List[0]))
+	case *ast.CaseClause:
+		eachNode(node.List, visit)
+		return false
+	case *ast.CommClause:
+		if node.Comm != nil {
+			ast.Inspect(node.Comm, visit)
+		}
+		return false
+	case *ast.AssignStmt:
+		eachNode(node.Rhs, visit)
+		return false
+	}
+	return true
 }
 
 func eachNode(list []ast.Expr, visit func(ast.Node) bool) {

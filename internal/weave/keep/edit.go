@@ -14,6 +14,7 @@ import (
 type editor struct {
 	Package
 	*costs
+	stores         stores
 	edits          []Edit
 	added          int // variables
 	isGenerated    bool

@@ -128,13 +128,17 @@ func appendedTo(stmt ast.Stmt) ast.Expr {
 	return nil
 }
 
-// rootOf returns x for x, x.field and x[key], or nil.
+// rootOf returns x for x, *x, x.field and x[key], or nil.
 func rootOf(place ast.Expr) *ast.Ident {
 	for {
 		switch e := place.(type) {
 		case *ast.SelectorExpr:
 			place = e.X
 		case *ast.IndexExpr:
+			place = e.X
+		case *ast.StarExpr:
+			place = e.X
+		case *ast.ParenExpr:
 			place = e.X
 		default:
 			name, _ := place.(*ast.Ident)

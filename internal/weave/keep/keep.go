@@ -58,11 +58,11 @@ func Edits(p Package) (edits map[*ast.File][]Edit, err error) {
 	shards, from := split(p.Files), readImports(p)
 	eachShard(shards, func(s *shard) { s.check(p, from) })
 	var mu sync.Mutex // guards edits
-	edits, functions := map[*ast.File][]Edit{}, indexFunctions(shards)
+	edits, functions, stores := map[*ast.File][]Edit{}, indexFunctions(shards), findStores(p.Path, shards)
 	eachShard(shards, func(s *shard) {
 		costs := &costs{s.Info, functions, map[*ast.FuncDecl]int{}, map[*ast.FuncDecl]bool{}}
 		for _, file := range s.files {
-			made := editFile(p, costs, file)
+			made := editFile(p, costs, stores, file)
 			mu.Lock()
 			edits[file] = made
 			mu.Unlock()
@@ -74,8 +74,8 @@ func Edits(p Package) (edits map[*ast.File][]Edit, err error) {
 	return edits, err
 }
 
-func editFile(p Package, costs *costs, file *ast.File) []Edit {
-	e := &editor{Package: p, costs: costs, isGenerated: ast.IsGenerated(file), barsDirectives: p.BarsLineDirectives[file]}
+func editFile(p Package, costs *costs, stores stores, file *ast.File) []Edit {
+	e := &editor{Package: p, costs: costs, stores: stores, isGenerated: ast.IsGenerated(file), barsDirectives: p.BarsLineDirectives[file]}
 	for _, decl := range file.Decls {
 		if fn, ok := decl.(*ast.FuncDecl); !ok || fn.Body != nil && !hasPragma(fn) {
 			e.declaration(survey(decl, costs.Info, p.SharesLoopVariables[file]), file.Name.Name == "main")

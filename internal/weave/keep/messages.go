@@ -77,7 +77,8 @@ func (m *messageEditor) function(head ast.Node, signature *ast.FuncType, body *a
 	at := len(m.early)
 	m.noteTaken(take, arguments...)
 	m.loopsIn(body, false)
-	if doubts := m.doubt(body); doubts || take != "" || m.scopes > scopes {
+	doubts, recalls := m.doubt(body), m.recall(body, nil)
+	if doubts || recalls || take != "" || m.scopes > scopes {
 		code := m.onLineOf(head, body.Lbrace+1, "defer lullResume(lullWork()); "+take+"; ")
 		m.early = slices.Insert(m.early, at, Edit{At: body.Lbrace + 1, Text: code})
 	}

@@ -36,6 +36,7 @@ func main() {
 	startCalls()
 	startNATS(brokers[0])
 	startKafka(brokers[1])
+	startTightTopic(brokers[1])
 	startLocal()
 	close(ready)
 	go reportEnds()

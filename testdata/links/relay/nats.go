@@ -39,6 +39,8 @@ func startNATS(address string) {
 	must(consumer("stream", -1).Consume(onStored))
 	must(consumer("tight", tightLimit).Consume(onStored))
 	go eachFetched(consumer("fetch", -1))
+	startArchive(conn, js)
+	startKeepers(conn)
 	check(conn.Flush())
 
 	ways["request"] = func(ctx context.Context, to, job string) error {
@@ -88,8 +90,8 @@ func onRequest(m *nats.Msg) {
 
 func eachPublished(messages chan *nats.Msg) {
 	for m := range messages {
-		if seeNoToken(m.Header); m.Header.Get("Colour") != "teal" {
-			panic("the program's own header is gone")
+		if seeNoToken(m.Header); m.Header.Get("Colour") != "teal" || m.Reply != "" {
+			panic("the message is not as it was sent")
 		}
 		go onPublished(m)
 	}

@@ -1,0 +1,93 @@
+package main
+
+// These consumers keep only the bytes of one message, and work on them when the next has come.
+
+import (
+	"container/list"
+	"context"
+
+	"github.com/nats-io/nats.go"
+)
+
+func startKeepers(conn *nats.Conn) {
+	messages := make(chan *nats.Msg, 1000)
+	go eachAfterNext(messages)
+	for way, keep := range map[string]nats.MsgHandler{
+		"kept-mapped": keepInMap, "kept-behind": keepBehindFunction, "kept-listed": (&lister{list.New()}).keep, "kept-queued": keepInChannel,
+		"kept-last": func(m *nats.Msg) { messages <- m },
+	} {
+		must(conn.Subscribe(name+"."+way, keep))
+		ways[way] = func(_ context.Context, to, job string) error { return conn.Publish(to+"."+way, []byte(job)) }
+	}
+}
+
+var mapped = map[string]bool{}
+
+func keepInMap(m *nats.Msg) {
+	if mapped[string(m.Data)] = true; len(mapped) < 2 {
+		return
+	}
+	for job := range mapped {
+		work([]byte(job))
+	}
+	clear(mapped)
+}
+
+type pair struct {
+	jobs  [2][]byte
+	count int
+}
+
+var held pair
+
+func keepBehindFunction(m *nats.Msg) {
+	held.put(m.Data)
+	for _, job := range held.takeFull() {
+		work(job)
+	}
+}
+
+func (p *pair) put(job []byte) {
+	p.jobs[p.count%2] = job
+	p.count++
+}
+
+func (p *pair) takeFull() [][]byte {
+	if p.count%2 == 1 {
+		return nil
+	}
+	return p.jobs[:]
+}
+
+type lister struct{ jobs *list.List }
+
+func (l *lister) keep(m *nats.Msg) {
+	if l.jobs.PushBack(m.Data); l.jobs.Len() < 2 {
+		return
+	}
+	for l.jobs.Len() > 0 {
+		work(l.jobs.Remove(l.jobs.Front()).([]byte))
+	}
+}
+
+var queued = make(chan []byte, 2)
+
+func keepInChannel(m *nats.Msg) {
+	if queued <- m.Data; len(queued) == 2 {
+		work(<-queued)
+		work(<-queued)
+	}
+}
+
+func eachAfterNext(messages chan *nats.Msg) {
+	var last []byte
+	for m := range messages {
+		if last == nil {
+			last = m.Data
+			continue
+		}
+		work(last)
+		work(m.Data)
+		last = nil
+	}
+}
