@@ -61,6 +61,18 @@ type Status struct {
 	Jobs         []Job         `json:"jobs,omitempty"`
 	// Outside is what the platform last said should be in the fleet, and is not.
 	Outside []Outsider `json:"outside,omitempty"`
+	// Crashed has the services that have recently ended badly, the latest first.
+	Crashed []Crash `json:"crashed,omitempty"`
+}
+
+// A Crash is the end of a process.
+type Crash struct {
+	Process string    `json:"process"`
+	Group   string    `json:"group"`
+	Host    string    `json:"host"`
+	PID     int       `json:"pid"`
+	Time    time.Time `json:"time"` // on its host's real clock
+	How     string    `json:"how"`  // such as "exited with status 2"
 }
 
 // A Coordinator is one of the fleet's one or three.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"strings"
+	"time"
 
 	"lull.example/lull/internal/token"
 )
@@ -78,6 +79,8 @@ type Frame struct {
 	Locals    []Variable `json:"locals,omitzero"` // arguments first
 	// LineInferred says that Line was worked out from optimised code that lull build did not keep. It is then rarely wrong.
 	LineInferred bool `json:"line_inferred,omitempty"`
+	// Plumbing marks a stub that was generated for RPCs, or an interceptor that has passed its call on.
+	Plumbing bool `json:"plumbing,omitempty"`
 	// Tie is empty in a hop's first goroutine, if that waits on the call.
 	Tie Tie `json:"tie,omitempty"`
 	// Unproven says that the frame is reached only through a tie that is no proof, and so may be another request's.
@@ -93,6 +96,9 @@ type Frame struct {
 	// Hit is for a client to note whose stack the frame is from, since a snapshot has its own source.
 	Hit string `json:"-"`
 }
+
+// IsOwn reports whether the frame is in the program's own code, and is no plumbing. Front ends fold the others.
+func (f Frame) IsOwn() bool { return f.Gap == "" && !f.Library && !f.Plumbing }
 
 // IsInRuntime reports whether the frame is in Go's runtime, or in one of the standard library's internal packages.
 func (f Frame) IsInRuntime() bool {
@@ -143,6 +149,8 @@ type StackRequest struct {
 type Stack struct {
 	Hit    *Hit    `json:"hit,omitempty"`
 	Frames []Frame `json:"frames"`
+	// Opening is the frame to select first. For a goroutine that is at no breakpoint, that is its innermost own one.
+	Opening int `json:"opening,omitempty"`
 	// Live is false for a recording, in which only what was copied can be read.
 	Live bool `json:"live"`
 	// Snapshot says that it is from one, and Lacks which of its processes are not whole.
@@ -174,9 +182,11 @@ type Scope struct {
 	Process   string `json:"process,omitempty"` // with no Goroutine: only that process's globals
 	Goroutine int64  `json:"goroutine,omitempty"`
 	Frame     int    `json:"frame,omitempty"`
+	// Opening picks the stack's opening frame, in place of Frame.
+	Opening bool `json:"opening,omitempty"`
 }
 
-// GoroutinesRequest lists the goroutines of one process, or of all members of a group.
+// GoroutinesRequest lists the goroutines of one process, or of all members of a group, which may be AnyGroup.
 type GoroutinesRequest struct {
 	Hit     string `json:"hit,omitempty"`
 	Process string `json:"process,omitempty"`
@@ -187,6 +197,9 @@ type GoroutinesRequest struct {
 type GoroutineList struct {
 	Stacks []GoroutineStack `json:"stacks"`
 	Errors []string         `json:"errors,omitempty"` // members that could not be read
+	// Snapshot says that it is from one, and Running that each goroutine was read at a moment of its own.
+	Snapshot bool `json:"snapshot,omitempty"`
+	Running  bool `json:"running,omitempty"`
 }
 
 // A GoroutineStack is one stack and the goroutines that have it.
@@ -201,4 +214,28 @@ type GoroutineStack struct {
 type GoroutineIDs struct {
 	Process string  `json:"process"`
 	IDs     []int64 `json:"ids"`
+	// Goroutines says more of them, or of MaxDetailedGoroutines of them.
+	Goroutines []Goroutine `json:"goroutines,omitempty"`
+}
+
+// MaxDetailedGoroutines keeps the list of a leak short.
+const MaxDetailedGoroutines = 1000
+
+// Add takes a goroutine that began to wait at a time, and the time now. Either is zero if it is not known.
+func (m *GoroutineIDs) Add(id, since, now int64) {
+	g := Goroutine{ID: id}
+	if since != 0 && now > since {
+		g.WaitedMS = time.Duration(now - since).Milliseconds()
+	}
+	m.IDs, m.Goroutines = append(m.IDs, id), append(m.Goroutines, g)
+}
+
+// A Goroutine is one of a process's.
+type Goroutine struct {
+	ID int64 `json:"id"`
+	// WaitedMS may be about 20 ms too long. In a plain build, and in a system call, it counts only from the first collection in the wait.
+	WaitedMS int64 `json:"waited_ms,omitempty"`
+	// Request and Operation name the request that it works for or was started by. In a snapshot, that is the call to its own process.
+	Request   string `json:"request,omitempty"`
+	Operation string `json:"operation,omitempty"`
 }

@@ -34,7 +34,7 @@ func (c *coordinator) routes() http.Handler {
 	api.GetLocals.Handle(mux, limit, look, c.stacks.GetLocals)
 	api.Eval.Handle(mux, limit, look, c.stacks.Eval)
 	api.EvalGroup.Handle(mux, limit, c.stacks.OnceStopped(look), c.stacks.EvalGroup)
-	api.GetGoroutines.Handle(mux, limit, c.stacks.OnceStopped(look), c.stacks.GetGoroutines)
+	api.GetGoroutines.Handle(mux, limit, c.stacks.OnceStopped(look), c.requests.GetGoroutines)
 	api.GetRequests.Handle(mux, limit, look, c.requests.GetRequests)
 	api.GetSource.Handle(mux, limit, look, c.stacks.GetSource)
 	api.GetSnapshots.Handle(mux, limit, look, c.taking.GetSnapshots)

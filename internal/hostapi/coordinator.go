@@ -84,6 +84,7 @@ type Inventory struct {
 	Kept      []target.BuildID `json:"kept,omitempty"`   // builds of which the host has a copy
 	Vitals    *Vitals          `json:"vitals,omitempty"`
 	Skips     SkipsStamp       `json:"skips,omitzero"`
+	Crashed   []api.Crash      `json:"crashed,omitempty"`
 }
 
 // A SkipsStamp dates each Arming's Lost and Faults.

@@ -7,12 +7,14 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// Calls from the coordinator to an agent, for the list of requests. They stop nothing.
+// Calls from the coordinator to an agent, for the lists of requests and goroutines. They stop nothing.
 var (
 	// InFlight has an entry for each process that has anything to report.
 	InFlight = rpc.NewMethod[api.None, []Flights]("agent/in-flight")
 	// StillServed returns those of some requests whose handlers have not returned.
 	StillServed = rpc.NewMethod[[]token.RequestID, []token.RequestID]("agent/still-served")
+	// Goroutines takes an incarnation.
+	Goroutines = rpc.NewMethod[uint64, []Crowd]("agent/goroutines")
 )
 
 // Flights is one process's part in the requests that are in flight.
@@ -38,4 +40,11 @@ type Flight struct {
 type FlightWorker struct {
 	token.Worker
 	image.Sighting
+}
+
+// A Crowd is some goroutines that are in the same state and the same calls.
+type Crowd struct {
+	State string   `json:"state"`
+	Calls []uint64 `json:"calls,omitempty"` // as in an image.Sighting
+	api.GoroutineIDs
 }

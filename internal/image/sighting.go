@@ -2,6 +2,8 @@ package image
 
 // A Sighting says where a goroutine was at one moment, and has none of its variables.
 type Sighting struct {
+	// ID is zero for one that has ended, or is the runtime's own.
+	ID int64 `json:"-"`
 	// State is as in a Go traceback.
 	State string `json:"state"`
 	// Since is when it began to wait, on its process's monotonic clock, or zero.

@@ -145,6 +145,9 @@ func (r *reader) goroutines(ctx context.Context, about readerapi.About[api.None]
 		for _, stack := range stacks {
 			stack.Members[0].Process = about.Subject.Name
 		}
+		if about.Subject.Kept != nil { // the agent of a live process reads its records much faster
+			p.NameRequests(stacks)
+		}
 		return api.GoroutineList{Stacks: stacks}, err
 	})
 }
@@ -157,8 +160,8 @@ func (r *reader) symbols(ctx context.Context, about readerapi.About[api.SymbolsR
 	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) (api.SymbolList, error) { return p.Symbols(about.Request) })
 }
 
-func (r *reader) callSites(ctx context.Context, about readerapi.About[[]uint64]) ([]api.Frame, error) {
-	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) ([]api.Frame, error) { return p.CallSites(about.Request) })
+func (r *reader) callSites(ctx context.Context, about readerapi.About[[]uint64]) ([][]api.Frame, error) {
+	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) ([][]api.Frame, error) { return p.CallSites(about.Request) })
 }
 
 func (r *reader) workers(ctx context.Context, about readerapi.About[readerapi.WorkersRequest]) ([]stitch.Worker, error) {

@@ -28,16 +28,26 @@ func MergeGoroutines(lists ...[]api.GoroutineStack) []api.GoroutineStack {
 				i, into.Members = len(into.Members), append(into.Members, api.GoroutineIDs{Process: member.Process, IDs: []int64{}})
 			}
 			into.Members[i].IDs = append(into.Members[i].IDs, member.IDs...)
+			into.Members[i].Goroutines = append(into.Members[i].Goroutines, member.Goroutines...)
 		}
 	}
 	for _, stack := range merged {
 		slices.SortFunc(stack.Members, func(a, b api.GoroutineIDs) int { return cmp.Compare(a.Process, b.Process) })
-		for _, member := range stack.Members {
+		for i, member := range stack.Members {
 			slices.Sort(member.IDs)
+			TrimGoroutines(&stack.Members[i])
 		}
 	}
 	slices.SortStableFunc(merged, func(a, b api.GoroutineStack) int { return cmp.Compare(a.Count, b.Count) })
 	return merged
+}
+
+// TrimGoroutines keeps the details of those that have waited longest, in that order.
+func TrimGoroutines(member *api.GoroutineIDs) {
+	slices.SortFunc(member.Goroutines, func(a, b api.Goroutine) int {
+		return cmp.Or(cmp.Compare(b.WaitedMS, a.WaitedMS), cmp.Compare(a.ID, b.ID))
+	})
+	member.Goroutines = member.Goroutines[:min(len(member.Goroutines), api.MaxDetailedGoroutines)]
 }
 
 func stackKey(stack api.GoroutineStack) string {

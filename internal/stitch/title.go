@@ -25,7 +25,7 @@ func pickTitles(root *api.Call) {
 		fewest := 0
 		isStart := call.OnPath && !slices.ContainsFunc(call.Calls, func(c api.Call) bool { return c.OnPath })
 		for i, frame := range call.Frames {
-			if n := shared[frame.Function]; frame.Gap == "" && !frame.Library && (fewest == 0 || n < fewest && !isStart) {
+			if n := shared[frame.Function]; frame.IsOwn() && (fewest == 0 || n < fewest && !isStart) {
 				call.Title, fewest = i, n
 			}
 		}

@@ -141,7 +141,7 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 	return record{
 		Goroutine: Goroutine{Addr: addr, ID: g.u64(uintptr(p.core.goidOffset))},
 		addr:      stateAddr,
-		alive:     status != goruntime.StatusIdle && status != goruntime.StatusDead && status != goruntime.StatusDeadExtra,
+		alive:     goruntime.IsAlive(uint64(status)),
 		handler:   state[unsafe.Offsetof(s.Handler)] != 0,
 		acting:    inG[unsafe.Offsetof(abi.LullG{}.Acting)] != 0,
 		spawned:   state[unsafe.Offsetof(s.Spawned)] != 0,

@@ -1,4 +1,4 @@
-// Package inflight lists the requests that a host's members are serving, by reading their memory while they run.
+// Package inflight lists the requests and the goroutines of a host's members, by reading their memory while they run.
 package inflight
 
 import (
@@ -116,8 +116,8 @@ func (r *reading) begin() {
 	r.sightMoving()
 }
 
-func (r *reading) spotter() (*copier.Spotter, error) {
-	process, err := r.member.Copier()
+func spotterOf(m *members.Member) (*copier.Spotter, error) {
+	process, err := m.Copier()
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func (r *reading) sightMoving() {
 	if !r.hasMoving() {
 		return
 	}
-	spotter, err := r.spotter()
+	spotter, err := spotterOf(r.member)
 	if err != nil {
 		r.fail(err)
 		return

@@ -74,6 +74,7 @@ type Keeper struct {
 	probes    *probe.Set
 	strayHint chan struct{} // asks for a search for lost stubs
 	vitals    atomic.Pointer[hostapi.Vitals]
+	crashes   crashes
 }
 
 // Open takes over the last agent's processes.

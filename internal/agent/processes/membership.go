@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/trap"
@@ -67,7 +69,10 @@ func (k *Keeper) addMemberIf(m *members.Member, wanted func() bool) error {
 	if len(k.config.Orders.Get().Intents.ByID) > 0 {
 		k.config.Arming.PrepareImages(m)
 	}
-	err := proc.Watch(watching, m.ID, func() { k.noteExit(m) })
+	err := proc.WatchStatus(watching, m.ID, func(status *unix.WaitStatus) {
+		k.crashes.note(m, status)
+		k.noteExit(m)
+	})
 	if err != nil {
 		k.noteExit(m)
 	}

@@ -25,3 +25,8 @@ func (n StateNames) Read(mem io.ReaderAt, status uint64, reason uint8) string {
 	}
 	return string(name)
 }
+
+// IsAlive is false for the status of a g that has yet to be used, or is kept for reuse.
+func IsAlive(status uint64) bool {
+	return status != StatusIdle && status != StatusDead && status != StatusDeadExtra
+}

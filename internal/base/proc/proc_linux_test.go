@@ -39,7 +39,7 @@ func FuzzCommandCannotConfuseParseStat(f *testing.F) {
 	f.Fuzz(func(t *testing.T, command string) {
 		_, _ = parseStat(1, []byte(command))
 		got, err := parseStat(7, []byte("7 ("+command+") S 3 7 7 0 -1 0 0 0 0 0 0 0 0 0 20 0 5 0 99 0 0 0 0 0 4096 0"))
-		if want := (Stat{ID{7, 99}, command, 'S', 3, 5, 0, 4096}); err != nil || got != want {
+		if want := (Stat{ID{7, 99}, command, 'S', 3, 5, 0, 4096, 0}); err != nil || got != want {
 			t.Fatalf("got %+v, %v", got, err)
 		}
 	})

@@ -21,6 +21,8 @@ type Stat struct {
 	Threads int
 	Flags   uint64 // the kernel's PF_ bits
 	Stack   uint64 // the address of argc; 0 unless the caller may trace it
+	// ExitStatus is a zombie's, on the same terms.
+	ExitStatus unix.WaitStatus
 }
 
 // Exited reports whether nothing but the exit status is left. A main thread that
@@ -52,7 +54,7 @@ func ReadStat(pid int) (Stat, error) {
 }
 
 func parseStat(pid int, text []byte) (Stat, error) {
-	const state, parent, flags, threads, start, stack = 0, 1, 6, 17, 19, 25 // fields after the command
+	const state, parent, flags, threads, start, stack, exit = 0, 1, 6, 17, 19, 25, 49 // fields after the command
 	open, end := bytes.IndexByte(text, '('), bytes.LastIndexByte(text, ')')
 	fields := strings.Fields(string(text[end+1:]))
 	if open < 0 || end < open || len(fields) <= stack {
@@ -65,6 +67,10 @@ func parseStat(pid int, text []byte) (Stat, error) {
 	s.Start, errs[2] = strconv.ParseUint(fields[start], 10, 64)
 	s.Stack, errs[3] = strconv.ParseUint(fields[stack], 10, 64)
 	s.Flags, errs[4] = strconv.ParseUint(fields[flags], 10, 64)
+	if len(fields) > exit {
+		status, _ := strconv.Atoi(fields[exit])
+		s.ExitStatus = unix.WaitStatus(status)
+	}
 	return s, errors.Join(errs[:]...)
 }
 

@@ -13,6 +13,11 @@ import (
 // unless ctx ends first. It costs one descriptor and no thread. If the process
 // has already exited, Watch returns ErrGone and never calls onExit.
 func Watch(ctx context.Context, id ID, onExit func()) error {
+	return WatchStatus(ctx, id, func(*unix.WaitStatus) { onExit() })
+}
+
+// WatchStatus is Watch with the exit status. Before Linux 6.15, that is nil if the parent has already collected it.
+func WatchStatus(ctx context.Context, id ID, onExit func(*unix.WaitStatus)) error {
 	fd, err := id.Open()
 	if err != nil {
 		return err
@@ -27,12 +32,32 @@ func Watch(ctx context.Context, id ID, onExit func()) error {
 	}
 	stop := context.AfterFunc(ctx, func() { _ = file.Close() })
 	go func() {
+		var status *unix.WaitStatus
 		err := conn.Read(readable)
+		if err == nil {
+			err = conn.Control(func(fd uintptr) { status = id.exitStatus(int(fd)) })
+		}
 		_ = file.Close()
 		if stop() && err == nil {
-			onExit()
+			onExit(status)
 		}
 	}()
+	return nil
+}
+
+// exitStatus asks the zombie, and then its pidfd, which learns the status as the zombie goes.
+func (id ID) exitStatus(pidfd int) *unix.WaitStatus {
+	stat, err := ReadStat(id.Pid)
+	if err == nil && stat.ID == id && stat.ExitStatus != 0 {
+		return &stat.ExitStatus
+	}
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
+	switch errInfo := unix.IoctlPidfdInfo(pidfd, &info); {
+	case errInfo == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0:
+		return new(unix.WaitStatus(info.Exit_code))
+	case err == nil && stat.ID == id:
+		return &stat.ExitStatus
+	}
 	return nil
 }
 

@@ -82,6 +82,22 @@ func (t *Table) Members(group string) ([]Resident, error) {
 	return found, nil
 }
 
+// Pick returns the process with a name, or else the members of a group, which may be api.AnyGroup.
+func (t *Table) Pick(name, group string) ([]Resident, error) {
+	if name != "" {
+		process, err := t.Only(name)
+		return []Resident{process}, err
+	}
+	if group != api.AnyGroup {
+		return t.Members(group)
+	}
+	all := t.Residents(func(p api.Process) bool { return !p.NotGo })
+	if len(all) == 0 {
+		return nil, rpc.Errorf(rpc.NotFound, "the fleet has no Go processes")
+	}
+	return all, nil
+}
+
 // KnownGroups returns every group that has had a member.
 func (t *Table) KnownGroups() []string {
 	t.mu.RLock()

@@ -9,53 +9,61 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/stitch"
 )
 
-// The callSites of a build are the addresses in it that a list needs, with their names once a reader has given those.
-type callSites struct {
+// callSites has the addresses that a list needs, by build, and their frames once readers have given those.
+type callSites map[string]buildSites
+
+type buildSites struct {
 	process hosts.Resident // any that runs the build
-	byAddr  map[uint64]api.Frame
+	byAddr  map[uint64][]api.Frame
 }
 
-// addPlaces gives each request the line at which its innermost stage is. It asks once for each build.
-func (c *Service) addPlaces(ctx context.Context, list *api.RequestList, innermost []stage) {
-	byBuild := map[string]callSites{}
-	for _, s := range innermost {
-		if byBuild[s.process.Build].byAddr == nil {
-			byBuild[s.process.Build] = callSites{s.process, map[uint64]api.Frame{}}
-		}
-		sites := byBuild[s.process.Build]
-		for _, addr := range s.worker.Calls {
-			sites.byAddr[addr] = api.Frame{}
-		}
+func (s callSites) need(process hosts.Resident, calls []uint64) {
+	if s[process.Build].byAddr == nil {
+		s[process.Build] = buildSites{process, map[uint64][]api.Frame{}}
 	}
-	builds := slices.Collect(maps.Values(byBuild))
-	failures := reach.Each(builds, func(sites callSites) error {
+	byAddr := s[process.Build].byAddr
+	for _, addr := range calls {
+		byAddr[addr] = nil
+	}
+}
+
+// read asks once for each build, and names one process of each build that cannot be read.
+func (s callSites) read(ctx context.Context, readers *reach.Service) (unread []api.Unlisted) {
+	builds := slices.Collect(maps.Values(s))
+	failures := reach.Each(builds, func(sites buildSites) error {
 		addrs := slices.Collect(maps.Keys(sites.byAddr))
-		frames, err := reach.Read(ctx, c.Reach, readerapi.CallSites, sites.process, addrs)
-		for i, frame := range frames {
-			sites.byAddr[addrs[i]] = frame
+		frames, err := reach.Read(ctx, readers, readerapi.CallSites, sites.process, addrs)
+		for i := range frames {
+			sites.byAddr[addrs[i]] = frames[i]
 		}
 		return err
 	})
 	for i, err := range failures {
 		if err != nil {
 			process := builds[i].process
-			list.Unlisted = append(list.Unlisted, api.Unlisted{Host: process.Host, Process: process.Name, Why: "the lines of its build cannot be read: " + err.Error()})
+			unread = append(unread, api.Unlisted{Host: process.Host, Process: process.Name, Why: "the lines of its build cannot be read: " + err.Error()})
 		}
 	}
-	for i, s := range innermost {
-		request, place := &list.Requests[i], byBuild[s.process.Build].placeOf(s.worker.Calls)
-		request.Function, request.File, request.Line = place.Function, place.File, place.Line
+	return unread
+}
+
+func (s callSites) frames(process hosts.Resident, calls []uint64) []api.Frame {
+	frames, byAddr := make([]api.Frame, 0, len(calls)*3/2), s[process.Build].byAddr
+	for _, addr := range calls {
+		frames = append(frames, byAddr[addr]...)
 	}
+	stitch.MarkInterceptors(frames)
+	return frames
 }
 
 // placeOf returns the innermost frame of the program's own code, or else the innermost outside the runtime.
-func (s callSites) placeOf(calls []uint64) (place api.Frame) {
-	for _, addr := range calls {
-		frame := s.byAddr[addr]
+func placeOf(frames []api.Frame) (place api.Frame) {
+	for _, frame := range frames {
 		switch {
-		case frame.Function != "" && !frame.Library:
+		case frame.IsOwn():
 			return frame
 		case place.Function == "" && !frame.IsInRuntime():
 			place = frame

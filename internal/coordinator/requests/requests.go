@@ -14,9 +14,11 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/coordinator/stacks"
 	"lull.example/lull/internal/token"
 )
 
@@ -25,6 +27,8 @@ type Service struct {
 	Orders *intents.Book
 	Hosts  *hosts.Table
 	Reach  *reach.Service
+	Floor  *floor.Floor
+	Stacks *stacks.Service
 
 	users sync.Map // of names, by token.Tag
 }
@@ -78,6 +82,19 @@ func (c *Service) GetRequests(ctx context.Context, request api.RequestsRequest) 
 	}
 	c.addPlaces(ctx, &list, innermost)
 	return list, ctx.Err()
+}
+
+// addPlaces gives each request the line at which its innermost stage is.
+func (c *Service) addPlaces(ctx context.Context, list *api.RequestList, innermost []stage) {
+	sites := callSites{}
+	for _, s := range innermost {
+		sites.need(s.process, s.worker.Calls)
+	}
+	list.Unlisted = append(list.Unlisted, sites.read(ctx, c.Reach)...)
+	for i, s := range innermost {
+		request, place := &list.Requests[i], placeOf(sites.frames(s.process, s.worker.Calls))
+		request.Function, request.File, request.Line = place.Function, place.File, place.Line
+	}
 }
 
 func (c *Service) filter(ctx context.Context, request api.RequestsRequest) (func(root *hop) bool, error) {

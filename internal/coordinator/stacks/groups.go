@@ -32,7 +32,7 @@ func (c *Service) GetGoroutines(ctx context.Context, request api.GoroutinesReque
 	if err != nil {
 		return api.GoroutineList{}, err
 	}
-	var merged api.GoroutineList
+	merged := api.GoroutineList{Snapshot: in.Kept != nil}
 	var stacks [][]api.GoroutineStack
 	for _, list := range reach.Each(members, func(member api.Process) api.GoroutineList {
 		list, err := ReadIn(ctx, in, readerapi.Goroutines, member.Incarnation, api.None{})

@@ -197,19 +197,14 @@ func (s Scene) processNames() (names []string) {
 // pick returns the process with a name, or else the members of a group.
 func (s Scene) pick(name, group string) (picked []api.Process, err error) {
 	if s.Kept == nil {
-		residents := make([]hosts.Resident, 1)
-		if name != "" {
-			residents[0], err = s.Hosts.Only(name)
-		} else {
-			residents, err = s.Hosts.Members(group)
-		}
+		residents, err := s.Hosts.Pick(name, group)
 		for _, resident := range residents {
 			picked = append(picked, resident.Process)
 		}
 		return picked, cmp.Or(err, s.needPause())
 	}
 	for _, m := range s.Moment.Members {
-		if m.Gap == "" && (m.Process.Name == name || name == "" && m.Process.Group == group) {
+		if m.Gap == "" && (m.Process.Name == name || name == "" && (m.Process.Group == group || group == api.AnyGroup)) {
 			picked = append(picked, m.Process)
 		}
 	}

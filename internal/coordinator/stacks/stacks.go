@@ -25,6 +25,7 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
@@ -155,6 +156,7 @@ func (c *Service) goroutineStack(ctx context.Context, request api.StackRequest) 
 		return r, rpc.Errorf(rpc.Invalid, "say which goroutine of %s with --goroutine; `lull goroutines` lists them", process.Name)
 	}
 	r.Frames, err = r.in.readStack(ctx, hostapi.Start{Incarnation: process.Incarnation, Goroutine: request.Goroutine}, hostapi.Origin{}, request.Detail)
+	r.Opening = stitch.OwnFrame(r.Frames)
 	return r, err
 }
 

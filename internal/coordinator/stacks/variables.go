@@ -23,6 +23,9 @@ func (c *Service) frameIn(ctx context.Context, scope api.Scope) (frame api.Frame
 	if err != nil {
 		return frame, stack, err
 	}
+	if scope.Opening {
+		scope.Frame = stack.Opening
+	}
 	if scope.Frame < 0 || scope.Frame >= len(stack.Frames) {
 		return frame, stack, rpc.Errorf(rpc.Invalid, "there is no frame %d; the stack has frames 0 to %d", scope.Frame, len(stack.Frames)-1)
 	}

@@ -83,9 +83,14 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 		if link := c.Hosts.Link(id); link != nil {
 			host.AgentPID = link.PID
 			host.Disk = link.Disk()
+			for _, crash := range c.Hosts.InventoryOf(link).Crashed {
+				crash.Host = member.Name
+				status.Crashed = append(status.Crashed, crash)
+			}
 		}
 		status.Hosts = append(status.Hosts, host)
 	}
+	slices.SortFunc(status.Crashed, func(a, b api.Crash) int { return b.Time.Compare(a.Time) })
 	slices.SortFunc(status.Hosts, func(a, b api.Host) int { return cmp.Compare(a.Name, b.Name) })
 	for _, process := range c.Hosts.Residents(func(api.Process) bool { return true }) {
 		status.Processes = append(status.Processes, process.Process)

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/front/client"
@@ -35,6 +36,19 @@ func stackFlags(cmd *cobra.Command, hit, process *string, goroutine *int64) {
 func scopeFlags(cmd *cobra.Command, scope *api.Scope) {
 	stackFlags(cmd, &scope.Hit, &scope.Process, &scope.Goroutine)
 	cmd.Flags().IntVar(&scope.Frame, "frame", 0, "use the frame with this `number` in the stack")
+	flag := cmd.Flags().Lookup("frame")
+	scope.Opening, flag.Value = true, frameValue{flag.Value, scope}
+}
+
+// A frameValue is that of --frame, which takes the place of the stack's opening frame.
+type frameValue struct {
+	pflag.Value
+	scope *api.Scope
+}
+
+func (v frameValue) Set(text string) error {
+	v.scope.Opening = false
+	return v.Value.Set(text)
 }
 
 func stackCommand() *cobra.Command {
@@ -64,7 +78,7 @@ func stackCommand() *cobra.Command {
 		}
 		return stack, err
 	}, func(in *invocation, stack api.Stack) {
-		in.out.Stack(stack, render.StackOptions{Unfold: *all, Locals: request.Locals, Address: stack.Address})
+		in.out.Stack(stack, render.StackOptions{Unfold: *all, Locals: request.Locals, Selected: stack.Opening, Address: stack.Address})
 	})
 }
 
@@ -155,7 +169,7 @@ func listCommand() *cobra.Command {
 		if err != nil {
 			return l, err
 		}
-		if l.Frame, err = client.Frame(in.ctx, c, scope); err != nil {
+		if l.Frame, err = client.Select(in.ctx, c, &scope); err != nil {
 			return l, err
 		}
 		l.Source, err = client.Source(in.ctx, c, l.Frame)
@@ -176,7 +190,7 @@ func requestsCommand() *cobra.Command {
 
 func goroutinesCommand() *cobra.Command {
 	var request api.GoroutinesRequest
-	cmd := &cobra.Command{Use: "goroutines", Short: "List goroutines, merged by equal stacks, the rarest first"}
+	cmd := &cobra.Command{Use: "goroutines [GROUP | '*']", Short: "List goroutines, merged by equal stacks, the rarest first", Args: takes(0, 1)}
 	cmd.Flags().StringVar(&request.Hit, "hit", client.DefaultHit(), "list those in the snapshot of the hit with this `id`")
 	cmd.Flags().StringVar(&request.Process, "process", "", "list those of the process with this `name` (default: the current hit's)")
 	cmd.Flags().StringVar(&request.Group, "group", "", "list those of every member of the group with this `name`")
@@ -185,13 +199,19 @@ func goroutinesCommand() *cobra.Command {
 	var filter client.GoroutineFilter
 	filter.Flags(cmd.Flags())
 	return reporting(cmd, func(in *invocation) (api.GoroutineList, error) {
+		for _, group := range in.args {
+			if request.Process+request.Group != "" {
+				return api.GoroutineList{}, usageError(cmd, "name only one group or process")
+			}
+			request.Group = group
+		}
 		if request == (api.GoroutinesRequest{}) {
 			status, err := call(in, api.GetStatus, api.None{})
 			if err != nil {
 				return api.GoroutineList{}, err
 			}
 			if status.Hit == nil {
-				return api.GoroutineList{}, errors.New("the fleet is not stopped at a hit; name a --process or a --group")
+				return api.GoroutineList{}, errors.New("the fleet is not stopped at a hit; name a --process, a --group or '*'")
 			}
 			request.Process = status.Hit.Process
 		}

@@ -16,7 +16,15 @@ func StackOf(scope api.Scope) api.StackRequest {
 
 // Frame returns a scope's frame. A gap is an error.
 func Frame(ctx context.Context, c *rpc.Client, scope api.Scope) (api.Frame, error) {
-	stack, err := api.GetStack.Call(ctx, c, StackOf(scope))
+	return Select(ctx, c, &scope)
+}
+
+// Select is Frame, and gives a scope that picks the opening frame that frame's number.
+func Select(ctx context.Context, c *rpc.Client, scope *api.Scope) (api.Frame, error) {
+	stack, err := api.GetStack.Call(ctx, c, StackOf(*scope))
+	if scope.Opening {
+		scope.Frame, scope.Opening = stack.Opening, false
+	}
 	switch {
 	case err != nil:
 		return api.Frame{}, err

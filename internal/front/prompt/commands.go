@@ -80,7 +80,7 @@ func topics() []topic {
 			{names("up"), "[COUNT]", "Select the caller, passing over library frames", (*prompt).up, nothing, true},
 			{names("down"), "[COUNT]", "Select the callee, passing over library frames", (*prompt).down, nothing, true},
 			{names("list ls l"), "[[FILE:]LINE]", "Show the source; again, to go on", (*prompt).list, locations, true},
-			{names("goroutines grs"), "[-all] [-with | -without FIELD [TEXT]]... [PROCESS | GROUP]", "List goroutines, merged by equal stacks", (*prompt).goroutines, members, false},
+			{names("goroutines grs"), "[-all] [-with | -without FIELD [TEXT]]... [PROCESS | GROUP | *]", "List goroutines, merged by equal stacks", (*prompt).goroutines, members, false},
 			{names("goroutine gr"), "[PROCESS] [ID]", "Select a goroutine, or a process's globals; alone, go back to the hit", (*prompt).goroutine, members, false},
 		}},
 		{"Variables", []command{

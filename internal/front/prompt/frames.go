@@ -25,7 +25,7 @@ func (p *prompt) selected(ctx context.Context) (api.Frame, error) {
 
 // visit selects a frame and shows it.
 func (p *prompt) visit(ctx context.Context, scope api.Scope) error {
-	frame, err := client.Frame(ctx, p.rpc, scope)
+	frame, err := client.Select(ctx, p.rpc, &scope)
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (p *prompt) move(ctx context.Context, args string, direction int) error {
 	for i := scope.Frame + direction; count > 0 && i >= 0 && i < len(stack.Frames); i += direction {
 		if f := stack.Frames[i]; f.Gap != "" {
 			p.out.Frame(i, f)
-		} else if !f.Library || i == 0 {
+		} else if f.IsOwn() || i == 0 {
 			scope.Frame = i
 			count--
 		}
@@ -205,7 +205,7 @@ func (p *prompt) goroutines(ctx context.Context, args string) error {
 		if request.Process, err = p.process(ctx); err != nil {
 			return err
 		}
-	} else if groups, _ := p.members(ctx); slices.Contains(groups, request.Process) {
+	} else if groups, _ := p.members(ctx); request.Process == api.AnyGroup || slices.Contains(groups, request.Process) {
 		request = api.GoroutinesRequest{Hit: p.scope.Hit, Group: request.Process}
 	}
 	return show(ctx, p, api.GetGoroutines, request, func(list api.GoroutineList) { p.out.Goroutines(filter.Apply(list), *all) })
@@ -213,7 +213,7 @@ func (p *prompt) goroutines(ctx context.Context, args string) error {
 
 func (p *prompt) goroutine(ctx context.Context, args string) (err error) {
 	if args == "" {
-		return p.visit(ctx, api.Scope{Hit: p.scope.Hit})
+		return p.visit(ctx, api.Scope{Hit: p.scope.Hit, Opening: true})
 	}
 	process, id := cutWord(args)
 	if _, notNumber := strconv.Atoi(args); notNumber == nil {
@@ -234,10 +234,10 @@ func (p *prompt) goroutine(ctx context.Context, args string) (err error) {
 	if err != nil {
 		return err
 	}
-	return p.visit(ctx, api.Scope{Hit: p.scope.Hit, Process: process, Goroutine: int64(n)})
+	return p.visit(ctx, api.Scope{Hit: p.scope.Hit, Process: process, Goroutine: int64(n), Opening: true})
 }
 
 func (p *prompt) hit(ctx context.Context, id string) error {
 	p.unopened = slices.DeleteFunc(p.unopened, func(other string) bool { return other == id })
-	return p.visit(ctx, api.Scope{Hit: id})
+	return p.visit(ctx, api.Scope{Hit: id, Opening: true})
 }

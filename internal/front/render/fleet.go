@@ -88,6 +88,7 @@ func (p *Printer) Status(s api.Status, all bool) {
 	}
 	p.disks(s)
 	p.outside(s.Outside, all)
+	p.crashes(s.Crashed, all)
 	if len(s.Processes) == 0 {
 		return
 	}
@@ -130,6 +131,17 @@ func (p *Printer) jobs(jobs []api.Job) {
 		}
 		progress += prefixed("; it is ", placeInQueue(j.Place), "")
 		p.line(faint.of("A %s of %s's from hit %s is %s for up to %s%s.", j.Kind, j.Owner, j.Hit, j.Stage, until(j.Expires), progress))
+	}
+}
+
+func (p *Printer) crashes(crashes []api.Crash, all bool) {
+	const usuallyShown = 5
+	for i, crash := range crashes {
+		if i == usuallyShown && !all {
+			p.Warnf("Crashed: %d more; `status --all` lists them.", len(crashes)-i)
+			return
+		}
+		p.Warnf("Crashed %v ago: %s (%s on %s, pid %d) %s.", max(0, time.Since(crash.Time)).Round(time.Second), crash.Process, crash.Group, crash.Host, crash.PID, crash.How)
 	}
 }
 

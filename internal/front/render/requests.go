@@ -9,6 +9,9 @@ import (
 	"lull.example/lull/internal/api"
 )
 
+// requestsShown is how many requests are listed at one place, unasked.
+const requestsShown = 3
+
 // Requests merges the requests that came the same way to the same place. Each set is headed by its oldest.
 func (p *Printer) Requests(list api.RequestList, all bool) {
 	if len(list.Requests) == 0 {
@@ -37,7 +40,6 @@ func (p *Printer) Requests(list api.RequestList, all bool) {
 }
 
 func (p *Printer) requestSet(set []api.Request, all bool) {
-	const usuallyShown = 3
 	first := set[0]
 	p.line(strong.of("%s, %s", Count(len(set), "request"), first.State), plain.of(": %s", strings.Join(first.Through, " > ")))
 	if first.Function != "" {
@@ -48,7 +50,7 @@ func (p *Printer) requestSet(set []api.Request, all bool) {
 	}
 	shown := set
 	if !all {
-		shown = set[:min(len(set), usuallyShown)]
+		shown = set[:min(len(set), requestsShown)]
 	}
 	var rows [][]string
 	for _, r := range shown {

@@ -38,7 +38,7 @@ func (p *Printer) Stack(stack api.Stack, options StackOptions) {
 		p.line(faint.of("A recording: only what was copied can be read."))
 	}
 	folded := func(i int) bool {
-		return !options.Unfold && i != 0 && i != options.Selected && frames[i].Library && frames[i].Gap == ""
+		return !options.Unfold && i != 0 && i != options.Selected && !frames[i].IsOwn() && frames[i].Gap == ""
 	}
 	column := 0
 	for i, f := range frames {

@@ -2,6 +2,7 @@ package copier
 
 import (
 	"bytes"
+	"strings"
 
 	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/image"
@@ -12,7 +13,9 @@ const sightedFrames, sightedBytes = 128, 64 << 10
 
 // A Spotter finds where goroutines are while their process runs. It is for one goroutine, and must be closed.
 type Spotter struct {
+	*Process
 	c        *copying
+	starts   map[uint64]string    // the names of goroutines' first functions
 	states   map[[2]uint64]string // by status and reason
 	unlocks  map[uint64]unlock    // by a deferred function's entry
 	g, stack [2][]byte            // each is read twice
@@ -24,7 +27,7 @@ func (p *Process) Spotter() (*Spotter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Spotter{c: c, states: map[[2]uint64]string{}, unlocks: map[uint64]unlock{}}, nil
+	return &Spotter{Process: p, c: c, starts: map[uint64]string{}, states: map[[2]uint64]string{}, unlocks: map[uint64]unlock{}}, nil
 }
 
 // Close frees its buffers.
@@ -46,7 +49,11 @@ func (s *Spotter) Sight(addr uint64) image.Sighting {
 		return moving
 	}
 	g := s.c.decodeGoroutine(s.g[0], addr)
-	atCall := g.pc != wordOf(s.g[0], layout.StartPC)
+	start := wordOf(s.g[0], layout.StartPC)
+	if goruntime.IsAlive(g.status) && !s.startsInRuntime(start) {
+		moving.ID = int64(g.id)
+	}
+	atCall := g.pc != start
 	if !g.waits() && g.status != goruntime.StatusLeaked {
 		g.pc, g.sp, atCall = 0, 0, false
 		for _, thread := range s.c.mem.Parked() {
@@ -59,7 +66,7 @@ func (s *Spotter) Sight(addr uint64) image.Sighting {
 	if !g.stack.Contains(g.sp) || !s.read(&s.stack[0], g.sp, size) {
 		return moving
 	}
-	seen := image.Sighting{State: s.state(g.status, s.g[0][layout.WaitReason]), Since: int64(wordOf(s.g[0], layout.WaitSince))}
+	seen := image.Sighting{ID: moving.ID, State: s.state(g.status, s.g[0][layout.WaitReason]), Since: int64(wordOf(s.g[0], layout.WaitSince))}
 	var deferred []uint64
 	seen.Calls, deferred = s.unwind(g.pc, atCall)
 	s.addLocks(&seen, addr, deferred)
@@ -68,6 +75,15 @@ func (s *Spotter) Sight(addr uint64) image.Sighting {
 		return moving
 	}
 	return seen
+}
+
+func (s *Spotter) startsInRuntime(start uint64) bool {
+	name, isKnown := s.starts[start]
+	if !isKnown {
+		name = nameAt(new(s.c.functionTable()), start)
+		s.starts[start] = name
+	}
+	return strings.HasPrefix(name, "runtime.") && name != "runtime.main"
 }
 
 func (s *Spotter) state(status uint64, reason uint8) string {

@@ -8,23 +8,21 @@ import (
 	"lull.example/lull/internal/reader/symbols"
 )
 
-// CallSites names some addresses of the executable's file. Of the calls that are inlined at each, it gives the innermost
-// in the program's own code, or else the innermost as a library's. A frame is empty if its address is in no function.
-func (p *Process) CallSites(addrs []uint64) (_ []api.Frame, err error) {
+// CallSites gives the calls that are under way at each of some addresses of the executable's file, innermost first.
+func (p *Process) CallSites(addrs []uint64) (_ [][]api.Frame, err error) {
 	defer recoverInto(&err)
 	s, err := p.tables()
 	if err != nil {
 		return nil, err
 	}
-	sites := make([]api.Frame, len(addrs))
+	sites := make([][]api.Frame, len(addrs))
 	for i, addr := range addrs {
-		calls := slices.DeleteFunc(stack.FramesAt(s.table, p.ToSymbols(addr)), isPlumbing)
-		if len(calls) == 0 {
-			continue
+		for _, call := range slices.DeleteFunc(stack.FramesAt(s.table, p.ToSymbols(addr)), isPlumbing) {
+			sites[i] = append(sites[i], api.Frame{
+				Function: symbols.DisplayName(call.Func.Name), Name: s.table.NameInSource(call.Func.Name), File: call.File, Line: call.Line,
+				Library: s.libraries.Contains(call.File), Plumbing: s.libraries.IsStub(call.File),
+			})
 		}
-		own := slices.IndexFunc(calls, func(f stack.Frame) bool { return s.libraries.IsOwn(f.File) })
-		call := calls[max(own, 0)]
-		sites[i] = api.Frame{Function: symbols.DisplayName(call.Func.Name), File: call.File, Line: call.Line, Library: own < 0}
 	}
 	return sites, nil
 }

@@ -9,6 +9,7 @@ import (
 	"lull.example/lull/internal/reader/memory"
 	"lull.example/lull/internal/reader/stack"
 	"lull.example/lull/internal/reader/symbols"
+	"lull.example/lull/internal/stitch"
 )
 
 // MaxFrames is the most frames that are shown of one goroutine.
@@ -114,7 +115,7 @@ func (st *still) listFrames(detail api.Detail) []api.Frame {
 			frame.Line = st.topLine
 		}
 		if !frame.Library {
-			frame.SourceSum = st.locations.SumOf(f.File)
+			frame.SourceSum, frame.Plumbing = st.locations.SumOf(f.File), st.libraries.IsStub(f.File)
 		}
 		if f.Func == nil {
 			frame.Function = fmt.Sprintf("(code at %#x)", st.process.ToProcess(f.PC))
@@ -128,6 +129,7 @@ func (st *still) listFrames(detail api.Detail) []api.Frame {
 		frame.Awaits = st.outside(depth)
 		frames = append(frames, frame)
 	}
+	stitch.MarkInterceptors(frames)
 	return frames
 }
 

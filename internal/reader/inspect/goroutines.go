@@ -4,6 +4,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/reader/stack"
 	"lull.example/lull/internal/stitch"
+	"lull.example/lull/internal/token"
 )
 
 // ListedFrames is the most frames in each stack that Goroutines returns.
@@ -16,7 +17,7 @@ func (p *Process) Goroutines() ([]api.GoroutineStack, error) {
 	if err != nil {
 		return nil, err
 	}
-	st := p.newStill(s)
+	st, now := p.newStill(s), p.target.Identity().Clock.Monotonic
 	var stacks []api.GoroutineStack
 	err = guard(st.mem, func() error {
 		groups, err := st.stacks.Groups(ListedFrames)
@@ -33,7 +34,11 @@ func (p *Process) Goroutines() ([]api.GoroutineStack, error) {
 			for i := range frames {
 				frames[i].Place = api.Place{}
 			}
-			stacks = append(stacks, api.GoroutineStack{State: st.stacks.State(group.First), Count: len(group.IDs), Frames: frames, Members: []api.GoroutineIDs{{IDs: group.IDs}}})
+			var member api.GoroutineIDs
+			for i, id := range group.IDs {
+				member.Add(id, group.Since[i], now)
+			}
+			stacks = append(stacks, api.GoroutineStack{State: st.stacks.State(group.First), Count: len(group.IDs), Frames: frames, Members: []api.GoroutineIDs{member}})
 		}
 		return err
 	})
@@ -41,6 +46,29 @@ func (p *Process) Goroutines() ([]api.GoroutineStack, error) {
 		return nil, err
 	}
 	return stitch.MergeGoroutines(stacks), nil
+}
+
+// NameRequests adds to the result of Goroutines the calls that they serve. It does nothing if the process has no call records that can be read.
+func (p *Process) NameRequests(stacks []api.GoroutineStack) {
+	records, err := p.CallRecords()
+	if err != nil {
+		return
+	}
+	requests, _, _ := records.InFlight()
+	byGoroutine := map[int64]token.Served{}
+	for _, request := range requests {
+		for _, worker := range request.Workers {
+			byGoroutine[int64(worker.Goroutine.ID)] = request.Served
+		}
+	}
+	for _, stack := range stacks {
+		goroutines := stack.Members[0].Goroutines
+		for i, g := range goroutines {
+			if request, found := byGoroutine[g.ID]; found {
+				goroutines[i].Request, goroutines[i].Operation = request.ID.String(), request.Operation
+			}
+		}
+	}
 }
 
 func (s *tables) startsInRuntime(pc uint64) bool {

@@ -83,6 +83,9 @@ func (l *Libraries) IsOwn(file string) bool {
 	return !l.Contains(file) && !slices.ContainsFunc(generated[:], func(end string) bool { return strings.HasSuffix(file, end) })
 }
 
+// IsStub reports whether a file is the program's, but generated for RPCs.
+func (l *Libraries) IsStub(file string) bool { return !l.Contains(file) && !l.IsOwn(file) }
+
 // OwnsPackage reports whether an import path is of the program's own code.
 func (l *Libraries) OwnsPackage(name string) bool {
 	return name == "main" || slices.ContainsFunc(l.own, func(own string) bool { return strings.HasPrefix(name+"/", own+"/") })

@@ -13,6 +13,7 @@ type Group struct {
 	First  Goroutine
 	Frames []Frame
 	IDs    []int64
+	Since  []int64 // when each began to wait, or zero
 	// Lacking is set in a last group, with nothing else, if a partial copy of the process lacks that many.
 	Lacking int
 }
@@ -49,7 +50,7 @@ func (r *Reader) Groups(limit int) (groups []*Group, err error) {
 				group = &Group{First: g, Frames: slices.Clone(frames)}
 				byKey[string(key)], groups = group, append(groups, group)
 			}
-			group.IDs = append(group.IDs, g.ID)
+			group.IDs, group.Since = append(group.IDs, g.ID), append(group.Since, int64(g.WaitSince))
 		}
 		return true, nil
 	})
