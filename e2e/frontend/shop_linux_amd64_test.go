@@ -133,14 +133,14 @@ type shop struct {
 	user
 }
 
-func startShop(t *testing.T) shop {
+func startShop(t *testing.T, flags ...string) shop {
 	t.Parallel()
 	u := newUser(t)
 	u.up(fmt.Sprintf(`
 services:
   - {group: checkout, command: [%[1]q, checkout, %[2]q], dir: %[3]q}
   - {group: pricing, command: [%[1]q, pricing, %[2]q], dir: %[3]q, host: h2}
-`, rig.Program(rig.Lull(), shopFolder, "--debug-main", "-trimpath"), u.dir, filepath.Dir(shopSource)))
+`, rig.Program(rig.Lull(), shopFolder, "--debug-main", "-trimpath"), u.dir, filepath.Dir(shopSource)), flags...)
 	rig.Until(t, "the services listen", func() bool { return u.read("checkout.address") != "" && u.read("pricing.address") != "" })
 	return shop{u}
 }

@@ -27,6 +27,8 @@ type FleetState struct {
 	Stopping bool `json:"stopping,omitempty"`
 	// Notice says why the last pause or step ended, if nobody asked for that.
 	Notice string `json:"notice,omitempty"`
+	// Yielded is the id of the last stop that was kept as a snapshot because its user was idle while others waited.
+	Yielded string `json:"yielded,omitempty"`
 	// Kept, in the reply to a Continue that keeps its stop, is the hit of the snapshot.
 	Kept *Hit `json:"kept,omitempty"`
 }
@@ -59,6 +61,8 @@ type Status struct {
 	Gap          string        `json:"gap,omitempty"`  // what may be missing from the fleet's history, after a restore or a recovery
 	Readers      []Reader      `json:"readers"`
 	Jobs         []Job         `json:"jobs,omitempty"`
+	// Users have a breakpoint, a prompt or an editor, or have read or changed something in the last hour.
+	Users []string `json:"users,omitempty"`
 	// Outside is what the platform last said should be in the fleet, and is not.
 	Outside []Outsider `json:"outside,omitempty"`
 	// Crashed has the services that have recently ended badly, the latest first.

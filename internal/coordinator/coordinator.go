@@ -33,6 +33,7 @@ import (
 
 const (
 	defaultHoldLimit       = 15 * time.Minute
+	defaultIdleLimit       = 2 * time.Minute
 	defaultTightestTimeout = 100 * time.Millisecond
 	// housekeepingPeriod is how often holds, sessions and breakpoints are checked for expiry.
 	housekeepingPeriod = 250 * time.Millisecond
@@ -57,6 +58,7 @@ type Config struct {
 	// its monotonic one notices. Turn it on if certificates from outside matter more than that. See journal/repaying-lag.md.
 	StepWallClock bool
 	HoldLimit     time.Duration // how long a hold lasts unless it is extended
+	IdleLimit     time.Duration // how long a hold lasts while its user does nothing and others wait
 	Snapshots     snapshots.Limits
 	// UnreachableIsGone drops a host that nobody can reach, even if it had services.
 	UnreachableIsGone bool

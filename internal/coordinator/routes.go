@@ -29,33 +29,33 @@ func (c *coordinator) routes() http.Handler {
 	api.Wait.Handle(mux, limit, look, access.UntilRevoked(c.tickets, c.pauses.Wait))
 	api.GetBreakpoints.Handle(mux, limit, look, c.breakpoints.GetBreakpoints)
 	api.GetHits.Handle(mux, limit, look, c.stacks.GetHits)
-	api.GetStack.Handle(mux, limit, look, access.UntilRevoked(c.tickets, c.stacks.GetStack))
-	api.GetTree.Handle(mux, limit, look, c.stacks.GetTree)
-	api.GetLocals.Handle(mux, limit, look, c.stacks.GetLocals)
-	api.Eval.Handle(mux, limit, look, c.stacks.Eval)
-	api.EvalGroup.Handle(mux, limit, c.stacks.OnceStopped(look), c.stacks.EvalGroup)
-	api.GetGoroutines.Handle(mux, limit, c.stacks.OnceStopped(look), c.requests.GetGoroutines)
+	api.GetStack.Handle(mux, limit, c.atWork(look), access.UntilRevoked(c.tickets, c.stacks.GetStack))
+	api.GetTree.Handle(mux, limit, c.atWork(look), c.stacks.GetTree)
+	api.GetLocals.Handle(mux, limit, c.atWork(look), c.stacks.GetLocals)
+	api.Eval.Handle(mux, limit, c.atWork(look), c.stacks.Eval)
+	api.EvalGroup.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(look)), c.stacks.EvalGroup)
+	api.GetGoroutines.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(look)), c.requests.GetGoroutines)
 	api.GetRequests.Handle(mux, limit, look, c.requests.GetRequests)
-	api.GetSource.Handle(mux, limit, look, c.stacks.GetSource)
+	api.GetSource.Handle(mux, limit, c.atWork(look), c.stacks.GetSource)
 	api.GetSnapshots.Handle(mux, limit, look, c.taking.GetSnapshots)
 	api.GetSteps.Handle(mux, limit, look, c.taking.GetSteps)
-	api.GetSymbols.Handle(mux, limit, look, c.stacks.GetSymbols)
+	api.GetSymbols.Handle(mux, limit, c.atWork(look), c.stacks.GetSymbols)
 	api.GetTimeline.Handle(mux, limit, look, c.status.GetTimeline)
 	api.Diagnose.Handle(mux, limit, look, c.status.Diagnose)
 	api.EndSession.Handle(mux, limit, look, c.pauses.EndSession)
 	mux.Handle("GET /metrics", look.Protect(c.metrics.Handler()))
 
-	api.Break.Handle(mux, limit, look, confirmed(c, c.breakpoints.SetBreakpoint)) // which asks for the role that its kind needs
+	api.Break.Handle(mux, limit, c.atWork(look), confirmed(c, c.breakpoints.SetBreakpoint)) // which asks for the role that its kind needs
 	snapshot, debug := c.userWith(api.RoleSnapshot), c.userWith(api.RoleDebug)
-	api.Change.Handle(mux, limit, snapshot, confirmed(c, c.breakpoints.Change))
+	api.Change.Handle(mux, limit, c.atWork(snapshot), confirmed(c, c.breakpoints.Change))
 	api.Recount.Handle(mux, limit, snapshot, confirmed(c, c.breakpoints.Recount))
-	api.Clear.Handle(mux, limit, snapshot, confirmed(c, c.breakpoints.Clear))
+	api.Clear.Handle(mux, limit, c.atWork(snapshot), confirmed(c, c.breakpoints.Clear))
 	api.GetSaved.Handle(mux, limit, snapshot, c.taking.GetSaved)
 	api.Discard.Handle(mux, limit, snapshot, c.taking.Discard)
-	api.Pause.Handle(mux, limit, debug, c.pauses.Pause)
-	api.Continue.Handle(mux, limit, c.stacks.OnceStopped(debug), c.pauses.Resume)
-	api.Step.Handle(mux, limit, c.stacks.OnceStopped(debug), c.steps.Step)
-	api.Set.Handle(mux, limit, c.stacks.OnceStopped(debug), c.stacks.Set)
+	api.Pause.Handle(mux, limit, c.atWork(debug), c.pauses.Pause)
+	api.Continue.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(debug)), c.pauses.Resume)
+	api.Step.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(debug)), c.steps.Step)
+	api.Set.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(debug)), c.stacks.Set)
 
 	admin := c.userWith(api.RoleAdmin)
 	api.Invite.Handle(mux, limit, admin, c.admin.Invite)
@@ -134,6 +134,17 @@ func (c *coordinator) userWith(role api.Role) rpc.Guard {
 		if err == nil || ctx != nil && rpc.CodeOf(err) == rpc.Unavailable { // one that is told to wait is alive too
 			c.pauses.Sessions.Touch(access.CallerOf(ctx).Holder())
 			c.requests.NoteUser(access.CallerOf(ctx).Name)
+		}
+		return ctx, err
+	}
+}
+
+// atWork adds to a guard that the call shows its user at work, so that their hold is not idle. Clients must not repeat such a call by themselves.
+func (c *coordinator) atWork(guard rpc.Guard) rpc.Guard {
+	return func(r *http.Request) (context.Context, error) {
+		ctx, err := guard(r)
+		if err == nil {
+			c.pauses.NoteWork(access.CallerOf(ctx).Name)
 		}
 		return ctx, err
 	}

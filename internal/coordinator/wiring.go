@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -106,7 +107,7 @@ func (c *coordinator) wire() {
 	}
 	c.pauses = &pauses.Service{
 		Ctx: c.ctx, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor,
-		Reach: c.reach, Stacks: c.stacks, Breakpoints: c.breakpoints, Steps: c.steps,
+		Reach: c.reach, Stacks: c.stacks, Breakpoints: c.breakpoints, Steps: c.steps, IdleLimit: cmp.Or(c.member.config.IdleLimit, defaultIdleLimit),
 	}
 	c.taking = &taking.Service{
 		Ctx: c.ctx, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs, Audit: c.audit,
@@ -123,7 +124,7 @@ func (c *coordinator) wire() {
 	}
 	c.status = &status.Service{
 		Term: c.term, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Readers: c.readers, Clock: c.clock,
-		Floor: c.floor, Blobs: c.blobs, Stacks: c.stacks, Backlog: &c.backlog,
+		Floor: c.floor, Blobs: c.blobs, Users: c.pauses.Users, Stacks: c.stacks, Backlog: &c.backlog,
 	}
 	c.importer = &restore.AuditImporter{Audit: c.audit, Tickets: c.tickets, IsSafe: c.hasThree}
 	c.saving = &restore.Backups{Ctx: c.ctx, Home: c.member.config.Home, DB: c.db, Key: c.member.issuer.KeyFile(), Audit: c.audit}

@@ -133,6 +133,10 @@ type (
 		Before time.Time
 		Why    string
 	}
+	// Active says that a user has read or changed something, and so has not left their stop.
+	Active struct{ User string }
+	// Yield ends the hold of a user who is Idle, and keeps their stop.
+	Yield struct{ User, Why string }
 	// Clock is a new state of the clock. StopsOff says why a pause may have lapsed.
 	Clock struct {
 		pacer.Status

@@ -136,6 +136,13 @@ func (f *Floor) Absent(now time.Time) []string {
 	return f.machine.Absent(now)
 }
 
+// Idle is the machine's.
+func (f *Floor) Idle(now time.Time, limit time.Duration, expecting []string) (user string, waiting []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Idle(now, limit, expecting)
+}
+
 // AwaitState returns the first state that is wanted, or the last one if ctx ends.
 func (f *Floor) AwaitState(ctx context.Context, wanted func(api.FleetState) bool) (state api.FleetState) {
 	_ = f.changed.Until(ctx, func() bool {

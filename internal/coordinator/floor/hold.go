@@ -8,8 +8,9 @@ import (
 // A hold is one user's. Each of their clients that asked for it has a claim, and it ends with the last of those.
 type hold struct {
 	User   string
-	since  uint64  // the stop at which it began
-	claims []claim // the latest last; never changed in place, since a step has a copy
+	since  uint64    // the stop at which it began
+	active time.Time // when its user last looked at the stop, or got it
+	claims []claim   // the latest last; never changed in place, since a step has a copy
 }
 
 type claim struct {
@@ -17,6 +18,8 @@ type claim struct {
 	reason  string
 	expires time.Time
 	chosen  bool // its user has said how long it lasts
+	// askedUntil is the end of the length that its user last asked for. Unlike chosen, it outlasts a step.
+	askedUntil time.Time
 }
 
 func (h hold) hasChosenLength() bool {
@@ -48,6 +51,14 @@ func (h hold) expiryOf(session string) time.Time {
 
 // with puts a claim in the place of its client's last one.
 func (h hold) with(c claim) hold {
+	for _, last := range h.claims {
+		if last.session == c.session {
+			c.askedUntil = later(c.askedUntil, last.askedUntil)
+		}
+	}
+	if c.chosen {
+		c.askedUntil = c.expires
+	}
 	h = h.without(func(who Holder) bool { return who.Session == c.session })
 	h.claims = append(h.claims, c)
 	return h

@@ -41,6 +41,8 @@ type Machine struct {
 	lastJob   uint64
 	step      *step // under way, or nil
 	notice    string
+	yielded   string   // the last hit whose stop was kept because its user was idle
+	refused   []string // the users who were refused something in this pause, because another held it
 	version   uint64
 	stop      uint64
 	sets      uint64
@@ -66,7 +68,7 @@ func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
 
 // State is what everyone is shown.
 func (m *Machine) State() api.FleetState {
-	state := api.FleetState{Version: m.version, State: api.Running, Stop: m.stop, Sets: m.sets, Notice: m.notice}
+	state := api.FleetState{Version: m.version, State: api.Running, Stop: m.stop, Sets: m.sets, Notice: m.notice, Yielded: m.yielded}
 	if !m.stopped || !m.isHeld() {
 		state.Stopping = m.current.isShown() || slices.ContainsFunc(m.queue, (*Hit).isShown)
 		return state
@@ -114,6 +116,10 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.dequeue(func(hit *Hit) bool { return slices.Contains(e.Breakpoints, hit.Breakpoint) })
 	case Evict:
 		m.evict(e)
+	case Active:
+		m.noteActive(e.User)
+	case Yield:
+		m.yield(e)
 	case Expire:
 		m.expireHolds(e)
 	case Clock:
@@ -183,6 +189,7 @@ func (m *Machine) Queues(breakpoint int) bool {
 func (m *Machine) clear() {
 	m.letGo("the pause ended", false)
 	m.pause, m.stopped, m.holds, m.current = 0, false, nil, nil
+	m.refused = nil
 	m.moves++
 	for _, j := range m.jobs {
 		if j.copies() {
@@ -248,7 +255,8 @@ func (m *Machine) hold(e Hold) {
 			m.holds[i].claims = s.held.claims
 		}
 	}
-	m.holds[i] = m.holds[i].with(claim{e.Session, cmp.Or(e.Reason, reason), expires, e.For != 0})
+	m.holds[i] = m.holds[i].with(claim{session: e.Session, reason: cmp.Or(e.Reason, reason), expires: expires, chosen: e.For != 0})
+	m.holds[i].active = m.now
 	m.emit(Audit{e.User, "pause", e.Reason})
 }
 
@@ -321,9 +329,9 @@ func (m *Machine) show(hit *Hit, clients []claim) {
 	reason := fmt.Sprintf("breakpoint %d in %s", hit.Breakpoint, hit.Process)
 	for _, c := range clients {
 		granted := later(c.expires, h.expiryOf(c.session))
-		h = h.with(claim{c.session, reason, later(granted, m.now.Add(m.holdLimit)), false})
+		h = h.with(claim{session: c.session, reason: reason, expires: later(granted, m.now.Add(m.holdLimit)), askedUntil: c.askedUntil})
 	}
-	h.since = m.stop
+	h.since, h.active = m.stop, m.now
 	m.holds = slices.Insert(m.holds, 0, h)
 }
 
@@ -358,6 +366,9 @@ func (m *Machine) proceed(e Continue) {
 }
 
 func (m *Machine) refuseHeld(user string) {
+	if !slices.Contains(m.refused, user) {
+		m.refused = append(m.refused, user)
+	}
 	var holds []string
 	for _, h := range m.holds {
 		if h.User != user {
@@ -415,15 +426,18 @@ func (m *Machine) Absent(now time.Time) (users []string) {
 	return users
 }
 
-// expireHolds also skips their users' queued hits, each of which would hold the fleet for as long again.
 func (m *Machine) expireHolds(e Expire) {
-	expired := func(h hold) bool { return e.Before.After(h.expires()) }
+	m.dropAbsent(func(h hold) bool { return e.Before.After(h.expires()) }, e.Why)
+}
+
+// dropAbsent also skips their users' queued hits, each of which would hold the fleet for as long again.
+func (m *Machine) dropAbsent(absent func(hold) bool, why string) {
 	for _, h := range m.holds {
-		if expired(h) {
+		if absent(h) {
 			m.dequeue(func(hit *Hit) bool { return hit.Owner == h.User && hit.isShown() })
 		}
 	}
-	m.drop(expired, e.Why, copyLimit)
+	m.drop(absent, why, copyLimit)
 }
 
 // drop ends holds whose owners did not ask for it.

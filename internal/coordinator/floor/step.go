@@ -67,7 +67,7 @@ func (m *Machine) beginStep(e BeginStep) {
 	default:
 		m.emit(Audit{e.User, string(e.Course.Kind), "from hit " + m.current.ID})
 		if h := m.holds[0]; h.User == e.User && e.Session != "" && h.expiryOf(e.Session).IsZero() { // the stop is this client's too
-			m.holds[0] = h.with(claim{e.Session, h.reason(), h.expires(), false})
+			m.holds[0] = h.with(claim{session: e.Session, reason: h.reason(), expires: h.expires()})
 		}
 		m.startStep(e.Holder, e.Course, hostapi.StepLimit)
 	}

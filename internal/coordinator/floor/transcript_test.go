@@ -122,6 +122,10 @@ func (s *stage) do(command string) {
 		s.send(Evict{Match: func(h Holder) bool { return h == who }, Why: "closed"})
 	case "endangered":
 		s.send(Endangered{s.clock.Pause, "data is at risk"})
+	case "active":
+		s.send(Active{who.User})
+	case "yield":
+		s.send(Yield{who.User, "idle"})
 	case "vanish":
 		s.send(Evict{Match: func(h Holder) bool { return h == who }, Why: "vanished", Vanished: true})
 	case "after":

@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -40,6 +38,9 @@ type Service struct {
 	Stacks      *stacks.Service
 	Breakpoints *breakpoints.Service
 	Steps       *steps.Service
+
+	// IdleLimit is how long a user who does nothing may keep others waiting.
+	IdleLimit time.Duration
 
 	Sessions Sessions
 
@@ -152,25 +153,6 @@ func (c *Service) keepStop(ctx context.Context, stop uint64) (api.Hit, error) {
 		err = rpc.Errorf(rpc.Failed, "the stop could not be kept, so the fleet was not resumed: %v", err)
 	}
 	return kept, err
-}
-
-// ExpireHolds also clears the stopping breakpoints of users who are away, since
-// the next hit of each would stop the fleet for as long again.
-func (c *Service) ExpireHolds(ctx context.Context) {
-	now, cleared := time.Now(), ""
-	if absent := c.Floor.Absent(now); len(absent) > 0 {
-		removed, _ := c.Breakpoints.RemoveBreakpoints(func(_ int, intent hostapi.Intent) bool {
-			return intent.Stops() && !intent.Keeps() && slices.Contains(absent, intent.Owner)
-		})
-		ids := strings.ReplaceAll(strings.Trim(fmt.Sprint(removed.IDs()), "[]"), " ", ", ")
-		if len(removed.ByID) == 1 {
-			cleared = ", so breakpoint " + ids + " was cleared"
-		} else if len(removed.ByID) > 1 {
-			cleared = ", so breakpoints " + ids + " were cleared"
-		}
-	}
-	why := "its time ran out" + cleared + "; `lull pause` extends a hold"
-	c.Clock.AwaitRunning(ctx, c.Floor.Tell(floor.Expire{Before: now, Why: why}).Resumed)
 }
 
 // ResumeForShutdown spares the fleet the seconds that it would take to resume by itself.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,7 +27,8 @@ const wentAway = "its prompt or editor went away"
 type Sessions struct {
 	mu       sync.Mutex
 	lastCall map[floor.Holder]time.Time
-	looked   time.Time // for those that have gone quiet
+	lastWork map[string]time.Time // by user; see NoteWork
+	looked   time.Time            // for those that have gone quiet
 }
 
 func (s *Sessions) Touch(who floor.Holder) {
@@ -39,6 +41,35 @@ func (s *Sessions) Touch(who floor.Holder) {
 		s.lastCall = map[floor.Holder]time.Time{}
 	}
 	s.lastCall[who] = time.Now()
+}
+
+// recentTime is how long a user counts as sharing the fleet after their last work.
+const recentTime = time.Hour
+
+// NoteWork notes a call that a person asks for, unlike those with which a client follows the fleet.
+func (c *Service) NoteWork(user string) {
+	c.Floor.Tell(floor.Active{User: user})
+	s := &c.Sessions
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lastWork == nil {
+		s.lastWork = map[string]time.Time{}
+	}
+	s.lastWork[user] = time.Now()
+}
+
+// Users names those who have a breakpoint, a prompt or an editor, or have lately done some work.
+func (c *Service) Users() []string {
+	users, s := c.expectingHits(), &c.Sessions
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.lastWork, func(_ string, at time.Time) bool { return time.Since(at) > recentTime })
+	users = slices.AppendSeq(users, maps.Keys(s.lastWork))
+	for who := range s.lastCall {
+		users = append(users, who.User)
+	}
+	slices.Sort(users)
+	return slices.Compact(users)
 }
 
 // expect starts the time of a session that has not called this coordinator.

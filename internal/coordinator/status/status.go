@@ -41,6 +41,7 @@ type Service struct {
 	Floor   *floor.Floor
 	Stacks  *stacks.Service
 	Backlog *backlog.Backlog
+	Users   func() []string
 
 	warned  sync.Map // users who were told what will notice a pause
 	outside outsiders
@@ -66,6 +67,7 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 		Hosts:     []api.Host{},
 		Processes: []api.Process{},
 		Readers:   c.Readers.List(),
+		Users:     c.Users(),
 		Jobs:      c.jobs(),
 		Outside:   c.outside.list(time.Now()),
 	}

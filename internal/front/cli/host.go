@@ -41,6 +41,7 @@ type coordinatorOptions struct {
 	goneCheck                   string
 	stepWallClock               bool
 	tightestTimeout, holdLimit  time.Duration
+	idleLimit                   time.Duration
 	snapshotDisk                client.ByteSize
 	snapshotLife                time.Duration
 }
@@ -54,6 +55,7 @@ func (o *coordinatorOptions) flags() *pflag.FlagSet {
 	flags.DurationVar(&o.tightestTimeout, "tightest-timeout", 0, "the shortest timeout in any service, which sets how far clocks may differ (default 100ms)")
 	flags.BoolVar(&o.stepWallClock, "step-wall-clock", false, "repay the lag of pauses seven times as fast, by small steps of the wall clock, which a program can notice")
 	flags.DurationVar(&o.holdLimit, "hold-limit", 0, "how long a pause lasts unless it is extended (default 15m)")
+	flags.DurationVar(&o.idleLimit, "idle-limit", 0, "how long a pause lasts while its user does nothing and others wait (default 2m)")
 	flags.BoolVar(&o.unreachableIsGone, "unreachable-is-gone", false, "drop a host that nobody can reach, even if it had services; one that was only cut off returns with its clock ahead")
 	flags.StringVar(&o.goneCheck, "gone-check", "", "run this `program` with a silent host's name, machine id and boot id; exit 0 says that this boot has ended")
 	flags.Var(&o.snapshotDisk, "snapshot-disk", "the most disk that all snapshots take; one user's take a quarter of that `size` (default 10GB)")
@@ -81,7 +83,7 @@ func upCommand() *cobra.Command {
 	cmd.Flags().AddFlagSet(new(coordinatorOptions).flags())
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
-		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tls-cert", "tls-key", "tightest-timeout", "step-wall-clock", "hold-limit", "snapshot-disk", "snapshot-life", "unreachable-is-gone", "gone-check")}
+		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tls-cert", "tls-key", "tightest-timeout", "step-wall-clock", "hold-limit", "idle-limit", "snapshot-disk", "snapshot-life", "unreachable-is-gone", "gone-check")}
 		if len(args) > 0 {
 			config.Fleet = args[0]
 		}

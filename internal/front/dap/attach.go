@@ -91,6 +91,10 @@ func (a *adapter) attach(ctx context.Context, o options) (any, error) {
 	}
 	a.options, a.paths = o, paths{dir: cmp.Or(o.Cwd, "."), given: o.SubstitutePath}
 	a.sayf("Attached to the fleet at %s as %s.", c.Address(), a.session.User.Name)
+	if a.session.User.Role == api.RoleSnapshot && !o.Snapshot && o.Record == 0 {
+		a.options.Snapshot = true
+		a.sayf("Your role may not stop the fleet, so your breakpoints take snapshots.")
+	}
 	// Breakpoints come after this event, and need the options.
 	a.afterwards(func() { a.event("initialized", nil) })
 	return nil, nil

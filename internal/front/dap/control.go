@@ -43,6 +43,9 @@ func (a *adapter) followFleet(ctx context.Context) {
 	switch {
 	case !a.session.Holds(state):
 		if a.stop != nil && !a.inSnapshot() {
+			if hit := a.stop.state.Hit; hit != nil && hit.ID == state.Yielded {
+				a.waiting = slices.Insert(a.waiting, 0, hit.ID)
+			}
 			a.stop = nil
 			a.continued()
 			if state.Notice != "" {
@@ -59,6 +62,9 @@ func (a *adapter) followFleet(ctx context.Context) {
 		a.session.Shows(state.Hit)
 		if a.stop.failure = a.failureAt(ctx, state.Hit); a.stop.failure != nil {
 			a.sayf("%s: %s: %s", state.Hit.Process, a.stop.failure.kind, a.stop.failure.message)
+		}
+		if a.isShared && state.Hit != nil && state.Hit.Kind == api.HitStop {
+			a.sayf("The whole fleet waits for you. Enter `:keep` to let it go on, and read this stop as a snapshot.")
 		}
 		a.event("stopped", a.stop.describe(a.armed()))
 	}
@@ -146,6 +152,7 @@ func (a *adapter) stopAgain(ctx context.Context) {
 }
 
 func (a *adapter) warnOfPause(ctx context.Context) {
+	a.tellCostOfStop(ctx)
 	for _, finding := range client.PauseWarnings(ctx, a.session.Client) {
 		a.sayf("Before you pause: %s", strings.TrimPrefix(finding.Host+": "+finding.Text, ": "))
 	}

@@ -45,6 +45,7 @@ type adapter struct {
 	pathFormat  pathFormat
 	configured  bool
 	done        bool
+	isShared    bool // its user has been told that others use the fleet
 
 	breakpoints map[string][]*breakpoint // by the request that sets them together
 	texts       map[string]string        // by the same: the file whose lines they are numbered by

@@ -144,10 +144,14 @@ func (a *adapter) view(scope api.Scope, v api.Variable) protocol.Variable {
 }
 
 func (a *adapter) evaluate(ctx context.Context, arguments protocol.EvaluateArguments) (any, error) {
+	words := strings.Fields(arguments.Expression)
+	if arguments.Context == "repl" && len(words) == 1 && strings.HasPrefix(words[0], ":") {
+		return a.runConsoleCommand(ctx, words[0])
+	}
 	if a.stop == nil {
 		return nil, errRunning
 	}
-	if words := strings.Fields(arguments.Expression); arguments.Context == "repl" && isStepCommand(words) {
+	if arguments.Context == "repl" && isStepCommand(words) {
 		return a.stepFromConsole(ctx, words)
 	}
 	scope, ok := a.stop.scopes[arguments.FrameId]

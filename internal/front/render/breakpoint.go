@@ -76,7 +76,7 @@ func Problems(b api.Breakpoint) []string {
 		members[u.Reason] = append(members[u.Reason], u.Process)
 	}
 	for _, reason := range reasons {
-		problems = append(problems, fmt.Sprintf("not armed in %s: %s", some(members[reason], 5), reason))
+		problems = append(problems, fmt.Sprintf("not armed in %s: %s", Some(members[reason], 5), reason))
 	}
 	if b.Warning != "" {
 		problems = append(problems, b.Warning)

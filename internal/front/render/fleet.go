@@ -79,9 +79,9 @@ func (p *Printer) Status(s api.Status, all bool) {
 	}
 	p.Linef("Coordinator: https://%s/", s.Address)
 	p.coordinators(s)
-	p.Linef("%s on %s%s", Count(len(s.Processes), "process"), Count(len(hosts), "host"), prefixed(": ", some(hosts, 8), ""))
+	p.Linef("%s on %s%s", Count(len(s.Processes), "process"), Count(len(hosts), "host"), prefixed(": ", Some(hosts, 8), ""))
 	if len(silent) > 0 {
-		p.Warnf("Silent: %s", some(silent, 8))
+		p.Warnf("Silent: %s", Some(silent, 8))
 	}
 	if len(s.Readers) == 0 {
 		p.Warnf("No reader is running, so nothing can be read; see the coordinator's log, or start one with `lull reader`.")
@@ -156,7 +156,7 @@ func (p *Printer) outside(outsiders []api.Outsider, all bool) {
 		most = len(outsiders)
 	}
 	for _, reason := range slices.Sorted(maps.Keys(names)) {
-		p.Warnf("Outside the fleet: %s: %s", some(names[reason], most), reason)
+		p.Warnf("Outside the fleet: %s: %s", Some(names[reason], most), reason)
 	}
 }
 

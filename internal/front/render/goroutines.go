@@ -21,9 +21,9 @@ func (p *Printer) Goroutines(list api.GoroutineList, unfold bool) {
 				members = append(members, m.Process)
 				continue
 			}
-			members = append(members, fmt.Sprintf("%s [%s]", m.Process, some(strings.Fields(strings.Trim(fmt.Sprint(m.IDs), "[]")), 5)))
+			members = append(members, fmt.Sprintf("%s [%s]", m.Process, Some(strings.Fields(strings.Trim(fmt.Sprint(m.IDs), "[]")), 5)))
 		}
-		p.line(strong.of("%s, %s", Count(stack.Count, "goroutine"), stack.State), plain.of("%s: %s", waited(stack), some(members, 4)))
+		p.line(strong.of("%s, %s", Count(stack.Count, "goroutine"), stack.State), plain.of("%s: %s", waited(stack), Some(members, 4)))
 		for i, f := range stack.Frames {
 			if unfold || telling(stack.Frames, i) {
 				p.line(plain.of("    %s", FrameName(f)), faint.of("  %s", Position(f.File, f.Line)))

@@ -35,7 +35,7 @@ func (p *Printer) Requests(list api.RequestList, all bool) {
 		for _, u := range set {
 			names = append(names, cmp.Or(u.Process, "host "+u.Host))
 		}
-		p.Warnf("Not listed: %s: %s", some(names, 8), set[0].Why)
+		p.Warnf("Not listed: %s: %s", Some(names, 8), set[0].Why)
 	}
 }
 

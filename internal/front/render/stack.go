@@ -56,7 +56,7 @@ func (p *Printer) Stack(stack api.Stack, options StackOptions) {
 			for next < len(frames) && folded(next) && sameGoroutine(f, frames[next]) {
 				next++
 			}
-			p.line(faint.of("    …  %s (%s)", Count(next-i, "library frame"), some(packages(frames[i:next]), 3)))
+			p.line(faint.of("    …  %s (%s)", Count(next-i, "library frame"), Some(packages(frames[i:next]), 3)))
 		default:
 			look := strong
 			if f.Library {

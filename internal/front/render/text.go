@@ -125,8 +125,8 @@ func until(t time.Time) string {
 	return left.Round(time.Second).String()
 }
 
-// some joins the first few names, and counts the rest.
-func some(names []string, limit int) string {
+// Some joins the first few names, and counts the rest.
+func Some(names []string, limit int) string {
 	if len(names) <= limit {
 		return strings.Join(names, ", ")
 	}
