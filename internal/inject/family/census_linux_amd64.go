@@ -117,7 +117,11 @@ func (g *Gate) Strays(known, strangers map[int]bool, following func(pid int) boo
 		}
 		m, err := gateOf(pid)
 		hidden := errors.Is(err, fs.ErrPermission)
-		if m.Inode != "" && m.Inode != "0" || known[pid] && hidden { // it has some gate, or may only have hidden its memory
+		if hasGate := m.Inode != "" && m.Inode != "0"; hasGate {
+			strangers[pid] = !g.is(m) // as when several hosts share a machine
+			continue
+		}
+		if known[pid] && hidden { // it may only have hidden its memory
 			continue
 		}
 		stat, err := proc.ReadStat(pid)
