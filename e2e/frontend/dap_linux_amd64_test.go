@@ -269,10 +269,12 @@ func TestAnEditorOnAnotherMachine(t *testing.T) {
 }
 
 // listenForEditors starts an adapter on a port, and returns that.
-func (u user) listenForEditors() (port string) {
-	u.background("dap.log", "dap", "--listen", "0")
+func (u user) listenForEditors() (port string) { return u.listenAs("dap") }
+
+func (u user) listenAs(command string, flags ...string) (port string) {
+	u.background(command+".log", append([]string{command, "--listen", "0"}, flags...)...)
 	rig.Until(u.T, "the adapter listens on loopback", func() bool {
-		match := regexp.MustCompile(`at: 127\.0\.0\.1:(\d+)\n`).FindStringSubmatch(u.read("dap.log"))
+		match := regexp.MustCompile(`at: 127\.0\.0\.1:(\d+)\n`).FindStringSubmatch(u.read(command + ".log"))
 		if match != nil {
 			port = match[1]
 		}

@@ -27,6 +27,7 @@ var (
 	GetRequests    = rpc.NewMethod[RequestsRequest, RequestList]("requests")
 	GetSource      = rpc.NewMethod[SourceRequest, Source]("source")
 	GetSymbols     = rpc.NewMethod[SymbolsRequest, SymbolList]("symbols")
+	Locate         = rpc.NewMethod[BreakpointSpec, Breakpoint]("locate") // says where it would be, and sets nothing
 	GetTimeline    = rpc.NewMethod[None, Timeline]("timeline")
 )
 

@@ -23,6 +23,8 @@ type Variable struct {
 	// Nested is set if it has children, whether or not they are loaded.
 	Nested   bool       `json:"nested,omitempty"`
 	Children []Variable `json:"children,omitempty"`
+	// Raw takes the place of Value and Children, if a Page asks for it.
+	Raw *RawValue `json:"raw,omitempty"`
 }
 
 // VariableList holds a frame's arguments and locals.
@@ -47,6 +49,8 @@ type Page struct {
 	Depth int `json:"depth,omitempty"`
 	// OneLine asks for no children, and for all that Whole follows in the value's own line.
 	OneLine bool `json:"one_line,omitempty"`
+	// Raw, if it is set, asks for the value's Raw alone.
+	Raw *RawLimits `json:"raw,omitempty"`
 }
 
 // Whole is the Depth that follows all of a request's data, but not the servers and locks that it leads to.

@@ -10,14 +10,19 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/dap"
+	"lull.example/lull/internal/front/dlv"
+	"lull.example/lull/internal/front/port"
 	"lull.example/lull/internal/front/prompt"
 	"lull.example/lull/internal/front/render"
 	"lull.example/lull/internal/home"
 )
 
-func frontEndCommands() []*cobra.Command { return []*cobra.Command{debugCommand(), dapCommand()} }
+func frontEndCommands() []*cobra.Command {
+	return []*cobra.Command{debugCommand(), dapCommand(), dlvCommand()}
+}
 
 func debugCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -63,7 +68,7 @@ func dapCommand() *cobra.Command {
 		if *address == "" {
 			return dap.Serve(ctx, h.Client, cmd.InOrStdin(), cmd.OutOrStdout())
 		}
-		listener, err := dap.Listen(*address)
+		listener, err := port.Listen(*address)
 		if err != nil {
 			return err
 		}
@@ -73,6 +78,29 @@ func dapCommand() *cobra.Command {
 		render.New(cmd.OutOrStdout(), false).Linef("DAP server listening at: %s", listener.Addr())
 		log.Linef(`Unless an editor runs as you on this Linux machine, it must attach with "secret" set to the content of %s.`, server.SecretFile)
 		return server.Serve(ctx, listener)
+	})
+	return cmd
+}
+
+func dlvCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "dlv", Short: "Serve Delve's JSON-RPC API, for GoLand and `dlv connect`", Args: takes(0, 0)}
+	var server dlv.Server
+	address := cmd.Flags().String("listen", "2345", "serve on this `[host:]port` of loopback")
+	cmd.Flags().StringVar(&server.Group, "group", api.AnyGroup, "set breakpoints in this `group`")
+	cmd.Flags().BoolVar(&server.Mine, "mine", false, "fire only for requests that have your Lull-Tag")
+	cmd.Flags().BoolVar(&server.Snapshot, "snapshot", false, "make breakpoints take snapshots, which read like stops and hold nobody")
+	cmd.Flags().BoolVar(&server.LibraryFrames, "library-frames", false, "list library frames in stacks too")
+	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
+		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+		defer stop()
+		listener, err := dlv.Listen(*address)
+		if err != nil {
+			return err
+		}
+		server.Connect, server.Log = h.Client, render.New(cmd.ErrOrStderr(), false)
+		render.New(cmd.OutOrStdout(), false).Linef("API server listening at: %s", listener.Addr()) // Delve's wording
+		server.Serve(ctx, listener)
+		return nil
 	})
 	return cmd
 }

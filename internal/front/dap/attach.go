@@ -14,17 +14,17 @@ import (
 
 // options are the fields of an attach request that lull knows. It ignores the rest.
 type options struct {
-	Group             string         `json:"group"`
-	Mine              bool           `json:"mine"`
-	Snapshot          bool           `json:"snapshot"`
-	Record            int            `json:"record"`
-	Into              bool           `json:"into"`
-	Hit               string         `json:"hit"` // to open at once
-	ShowLibraryFrames bool           `json:"showLibraryFrames"`
-	StepIntoLibraries bool           `json:"stepIntoLibraries"`
-	SubstitutePath    []substitution `json:"substitutePath"`
-	Cwd               string         `json:"cwd"`
-	Secret            string         `json:"secret"`
+	Group             string                `json:"group"`
+	Mine              bool                  `json:"mine"`
+	Snapshot          bool                  `json:"snapshot"`
+	Record            int                   `json:"record"`
+	Into              bool                  `json:"into"`
+	Hit               string                `json:"hit"` // to open at once
+	ShowLibraryFrames bool                  `json:"showLibraryFrames"`
+	StepIntoLibraries bool                  `json:"stepIntoLibraries"`
+	SubstitutePath    []client.Substitution `json:"substitutePath"`
+	Cwd               string                `json:"cwd"`
+	Secret            string                `json:"secret"`
 }
 
 // editorTraits are the arguments of initialize, whose defaults are not zero.
@@ -89,7 +89,7 @@ func (a *adapter) attach(ctx context.Context, o options) (any, error) {
 	for i, s := range o.SubstitutePath {
 		o.SubstitutePath[i].From = a.pathFormat.parse(s.From)
 	}
-	a.options, a.paths = o, paths{dir: cmp.Or(o.Cwd, "."), given: o.SubstitutePath}
+	a.options, a.paths = o, paths{Paths: client.Paths{Dir: cmp.Or(o.Cwd, "."), Given: o.SubstitutePath}}
 	a.sayf("Attached to the fleet at %s as %s.", c.Address(), a.session.User.Name)
 	if a.session.User.Role == api.RoleSnapshot && !o.Snapshot && o.Record == 0 {
 		a.options.Snapshot = true

@@ -54,7 +54,7 @@ func (a *adapter) setBreakpoints(ctx context.Context, arguments protocol.SetBrea
 	body, err := a.replace(ctx, key, specs)
 	for _, b := range a.breakpoints[key] {
 		if !fetched && b.file != "" {
-			a.paths.learn(path, b.file)
+			a.paths.Learn(path, b.file)
 		}
 	}
 	return body, err

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+
+	"lull.example/lull/internal/front/client"
 )
 
 // A pathFormat is how an editor names files. Inside the adapter they are always paths.
@@ -37,7 +39,7 @@ func (f pathFormat) format(path string) string {
 	if f != uriPaths {
 		return path
 	}
-	uri := url.URL{Scheme: "file", Path: slashes(path)}
+	uri := url.URL{Scheme: "file", Path: client.Slashes(path)}
 	switch {
 	case strings.HasPrefix(uri.Path, "//"):
 		uri.Host, uri.Path, _ = strings.Cut(uri.Path[2:], "/")
@@ -45,7 +47,7 @@ func (f pathFormat) format(path string) string {
 		uri.Path = "/" + uri.Path
 	case !strings.HasPrefix(uri.Path, "/"):
 		absolute, _ := filepath.Abs(path) // it fails only if the working folder is gone, and the file with it
-		uri.Path = "/" + strings.TrimPrefix(slashes(absolute), "/")
+		uri.Path = "/" + strings.TrimPrefix(client.Slashes(absolute), "/")
 	}
 	return uri.String()
 }

@@ -107,7 +107,7 @@ func (a *adapter) sourceOf(ctx context.Context, file api.SourceRequest) *protoco
 
 // localCopy returns the editor's file that fits the build, or else the likeliest.
 func (a *adapter) localCopy(ctx context.Context, file api.SourceRequest) (string, bool) {
-	found := a.paths.toEditor(file.File)
+	found := a.paths.ToEditor(file.File)
 	if len(found) == 0 {
 		return "", false
 	}

@@ -3,16 +3,12 @@ package prompt
 import (
 	"context"
 	"fmt"
-	"strconv"
-	"strings"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/render"
 )
-
-// maxGlobals is the most whose values `vars` reads.
-const maxGlobals = 200
 
 func (p *prompt) symbols(ctx context.Context, kind api.SymbolKind, filter string) (api.SymbolList, error) {
 	process, err := p.process(ctx)
@@ -51,19 +47,15 @@ func (p *prompt) globals(ctx context.Context, filter string) error {
 	if err != nil {
 		return err
 	}
-	if len(list.Names) == 0 || len(list.Names) > maxGlobals {
+	if len(list.Names) == 0 || len(list.Names) > client.MaxGlobals {
 		if p.showNames(list); len(list.Names) > 0 {
-			p.out.Warnf("Values are shown when at most %d match.", maxGlobals)
+			p.out.Warnf("Values are shown when at most %d match.", client.MaxGlobals)
 		}
 		return nil
 	}
 	var all []api.Variable
 	for _, name := range list.Names {
-		source := name
-		if dot := strings.LastIndexByte(name, '.'); dot > 0 {
-			source = strconv.Quote(name[:dot]) + name[dot:]
-		}
-		v, err := p.evaluate(ctx, name, source)
+		v, err := p.evaluate(ctx, name, client.GlobalExpr(name))
 		if err != nil {
 			return err
 		}

@@ -91,7 +91,12 @@ func (s *scope) show(source string, limits values.Limits) (api.Variable, error) 
 	if limits.Page.Depth != 0 {
 		describe = s.renderer().Unfold
 	}
-	result := noteShape(describe(v, expr.Operand(source), limits))
+	var result api.Variable
+	if limits.Page.Raw != nil {
+		result.Raw = new(s.renderer().Raw(v, *limits.Page.Raw))
+	} else {
+		result = noteShape(describe(v, expr.Operand(source), limits))
+	}
 	result.Name = source
 	if e.FirstInferred() != "" || s.image().ReadUnsettled {
 		markInferred(&result)

@@ -1,14 +1,14 @@
 //go:build !linux
 
-package dap
+package port
 
 import (
 	"context"
 	"net"
 )
 
-// isOwn cannot tell on this system, so every editor needs the secret.
-func isOwn(net.Conn) bool { return false }
+// IsOwn cannot tell on this system, so every editor needs the secret.
+func IsOwn(net.Conn) bool { return false }
 
 // awaitSilence cannot tell on this system, so only the connection's keep-alive notices.
 func awaitSilence(context.Context, net.Conn) bool { return false }

@@ -1,4 +1,4 @@
-package dap
+package port
 
 import (
 	"context"
@@ -14,8 +14,8 @@ import (
 	"lull.example/lull/internal/base/notify"
 )
 
-// isOwn reports whether the other end of a connection is an open socket of this user, on this machine.
-func isOwn(conn net.Conn) bool {
+// IsOwn reports whether the other end of a connection is an open socket of this user, on this machine.
+func IsOwn(conn net.Conn) bool {
 	uid, found := peerUser(conn)
 	return found && uid == os.Geteuid()
 }

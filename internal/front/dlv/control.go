@@ -1,0 +1,262 @@
+package dlv
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/front/client"
+)
+
+// threadID is that of the client's one thread, which is wherever the stop is.
+const threadID = 1
+
+var errRunning = errors.New("the fleet is running; set a breakpoint and continue, or halt")
+
+// A stop is what the client reads: the fleet while its user holds it, or a snapshot.
+type stop struct {
+	number   uint64 // the fleet's, and zero in a snapshot
+	hit      string // empty after a halt
+	process  string
+	thread   thread
+	selected goroutine
+	stacks   map[int64]stack // by goroutine, as they are asked for
+}
+
+type state struct {
+	Running           bool
+	CurrentThread     thread     `json:"currentThread"`
+	SelectedGoroutine *goroutine `json:"currentGoroutine,omitempty"`
+	Threads           []thread
+	NextInProgress    bool
+	Exited            bool `json:"exited"`
+}
+
+type thread struct {
+	ID int `json:"id"`
+	location
+	GoroutineID    int64           `json:"goroutineID"`
+	Breakpoint     *breakpointView `json:"breakPoint,omitempty"`
+	BreakpointInfo object          `json:"breakPointInfo,omitempty"`
+	ReturnValues   []variable
+}
+
+func stateAt(t thread) state { return state{CurrentThread: t, Threads: []thread{t}} }
+
+func (s *session) state() state {
+	if s.stop == nil {
+		return stateAt(thread{ID: threadID})
+	}
+	now := stateAt(s.stop.thread)
+	now.SelectedGoroutine = new(s.stop.selected)
+	return now
+}
+
+// getState says that the target runs only while a command does. Between commands a client takes it to be stopped, and sets breakpoints.
+func (s *session) getState(_ context.Context, in struct{ NonBlocking bool }) (any, error) {
+	idle := s.idle
+	select {
+	case <-idle:
+	default:
+		if in.NonBlocking {
+			return object{"State": state{Running: true}}, nil
+		}
+	}
+	return later(func() (any, error) {
+		<-idle
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return object{"State": s.state()}, nil
+	}), nil
+}
+
+type command struct {
+	Name        string
+	GoroutineID int64
+	WithEvents  bool
+}
+
+// command runs commands one after another. A halt first ends the wait of the one before it.
+func (s *session) command(ctx context.Context, in command) (any, error) {
+	if in.Name == "halt" {
+		s.interrupt()
+	}
+	waiting, interrupt := context.WithCancel(ctx)
+	turn, ended := s.idle, make(chan struct{})
+	s.interrupt, s.idle = interrupt, ended
+	return later(func() (any, error) {
+		defer close(ended)
+		defer interrupt()
+		<-turn
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		now, err := s.run(waiting, in)
+		if err != nil && waiting.Err() != nil && ctx.Err() == nil {
+			now, err = s.halt(ctx)
+		}
+		if in.WithEvents && len(s.stopped) < cap(s.stopped) {
+			s.stopped <- struct{}{}
+		}
+		return object{"State": now}, err
+	}), nil
+}
+
+func (s *session) getEvents(ctx context.Context, _ any) (any, error) {
+	const eventStopped = 1
+	return later(func() (any, error) {
+		select {
+		case <-s.stopped:
+			return object{"Events": []object{{"Kind": eventStopped}}}, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}), nil
+}
+
+func (s *session) run(ctx context.Context, in command) (state, error) {
+	switch in.Name {
+	case "continue", "directionCongruentContinue":
+		return s.resume(ctx)
+	case "next":
+		return s.step(ctx, api.StepOver)
+	case "step":
+		return s.step(ctx, api.StepInto)
+	case "stepOut":
+		return s.step(ctx, api.StepOut)
+	case "halt":
+		return s.halt(ctx)
+	case "switchGoroutine":
+		return s.switchTo(ctx, in.GoroutineID)
+	case "switchThread":
+		return s.switchTo(ctx, s.state().CurrentThread.GoroutineID)
+	}
+	return state{}, fmt.Errorf("lull does not have Delve's command %.40q", in.Name)
+}
+
+// unlocked lets other requests be answered while a command waits.
+func (s *session) unlocked(wait func()) {
+	s.mu.Unlock()
+	defer s.mu.Lock()
+	wait()
+}
+
+// resume ends only a stop that the client was shown, and waits for the next.
+func (s *session) resume(ctx context.Context) (state, error) {
+	err := s.rearm(ctx)
+	if err == nil && s.stop != nil && s.stop.number != 0 {
+		_, err = api.Continue.Call(ctx, s.rpc, api.ContinueRequest{Stop: s.stop.number})
+	}
+	for err == nil {
+		s.stop = nil
+		fleet, failure := s.fleet.State(ctx)
+		if s.fleet.Holds(fleet) {
+			return s.arrive(ctx, fleet)
+		}
+		if failure != nil && rpc.CodeOf(failure) != rpc.Unavailable {
+			return state{}, failure
+		}
+		var hit api.Hit
+		hasRejoined := false
+		s.unlocked(func() {
+			select {
+			case <-s.fleet.Changed:
+			case _, hasRejoined = <-s.fleet.Rejoined:
+			case hit = <-s.fleet.Hits:
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
+		})
+		b := s.breakpointOf(hit)
+		switch {
+		case hasRejoined:
+			err = s.rearm(ctx)
+		case b == nil || !s.fleet.Tells(hit):
+		case hit.Kind == api.HitLog:
+			return s.traced(b, hit), nil
+		case hit.Kind == api.HitSnapshot && !hit.LetGo:
+			b.isEnding = hit.Breakpoint == b.fleetID()
+			return s.arrive(ctx, api.FleetState{Hit: &hit})
+		default:
+			s.Log.Hit(hit)
+		}
+	}
+	return state{}, err
+}
+
+func (s *session) step(ctx context.Context, kind api.StepKind) (_ state, err error) {
+	switch {
+	case s.stop == nil:
+		return state{}, errRunning
+	case s.stop.number == 0:
+		return state{}, errors.New("this is a snapshot, whose request has gone on; continue to the next one")
+	case s.stop.hit == "" || s.stop.selected.ID != s.stop.thread.GoroutineID:
+		return state{}, errors.New("only the goroutine that has hit a breakpoint can be stepped")
+	}
+	var fleet api.FleetState
+	s.unlocked(func() { fleet, err = api.Step.Call(ctx, s.rpc, api.StepRequest{Kind: kind}) })
+	if err != nil {
+		return state{}, err
+	}
+	s.stop = nil
+	if s.fleet.Holds(fleet) {
+		_, err = s.arrive(ctx, fleet)
+	}
+	if err == nil && (fleet.Notice != "" || s.stop == nil) {
+		err = errors.New(cmp.Or(fleet.Notice, "the fleet has gone on"))
+	}
+	return s.state(), err
+}
+
+// halt pauses the fleet, unless the session takes snapshots. It has then only ended the wait.
+func (s *session) halt(ctx context.Context) (state, error) {
+	if s.Snapshot {
+		return s.state(), nil
+	}
+	s.Log.Findings(client.PauseWarnings(ctx, s.rpc))
+	fleet, err := api.Pause.Call(ctx, s.rpc, api.PauseRequest{Reason: "halted through Delve's API"})
+	if err != nil || s.stop != nil && s.stop.number == fleet.Stop {
+		return s.state(), err
+	}
+	return s.arrive(ctx, fleet)
+}
+
+// arrive makes a stop of the fleet's, or a snapshot's hit, the one that the client reads.
+func (s *session) arrive(ctx context.Context, fleet api.FleetState) (state, error) {
+	s.stop = &stop{number: fleet.Stop, stacks: map[int64]stack{}, thread: thread{ID: threadID}}
+	hit := fleet.Hit
+	if hit == nil {
+		return s.pickGoroutine(ctx)
+	}
+	s.fleet.Shows(hit)
+	t := s.threadAt(*hit)
+	for _, result := range hit.Returned {
+		t.ReturnValues = append(t.ReturnValues, asLine(result))
+	}
+	s.stop.hit, s.stop.process, s.stop.thread = hit.ID, hit.Process, t
+	s.stop.selected = goroutine{ID: hit.Goroutine, CurrentLoc: t.location, UserCurrentLoc: t.location, ThreadID: threadID}
+	if hit.Note != "" || hit.Warning != "" {
+		s.Log.Hit(*hit)
+	}
+	b := s.breakpointOf(*hit)
+	if b != nil && hit.Kind != api.HitStep {
+		b.TotalHitCount++
+		s.stop.thread.Breakpoint, s.stop.thread.BreakpointInfo = new(b.breakpointView), s.infoFor(ctx, b)
+	}
+	return s.state(), nil
+}
+
+func (s *session) threadAt(hit api.Hit) thread {
+	return thread{ID: threadID, GoroutineID: hit.Goroutine, location: s.locationOf(api.Frame{File: hit.File, Line: hit.Line, Function: hit.Function})}
+}
+
+// traced shows a logpoint's hit as a stop at a tracepoint, from which clients continue by themselves.
+func (s *session) traced(b *breakpoint, hit api.Hit) state {
+	b.TotalHitCount++
+	t := s.threadAt(hit)
+	t.Breakpoint = new(b.breakpointView)
+	t.BreakpointInfo = object{"variables": []variable{asLine(api.Variable{Name: hit.Process, Value: hit.Message, Inferred: hit.Inferred})}}
+	return stateAt(t)
+}
