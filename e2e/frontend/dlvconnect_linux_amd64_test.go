@@ -86,7 +86,7 @@ exit
 	inOrder(t, out, "the fleet is running", "no file nosuch.go", "Tracepoint 1 set", "Breakpoint 2 set", "[Breakpoint 2] main.quote()", "=>", "// QUOTE",
 		"quantity = 6", "squares = []int len: 1000, cap: 1000", "cents = 42",
 		"main.quote", "main.price", "called by checkout-1", "main.checkout", "Frame 3:", "=>", "// CALL", `Customer: "<img src=x>\x1b[31m"`, "Quantity: 6",
-		"[996004,998001]", `main.role = "pricing"`, "Goroutine 1 - User:", "[1 goroutines]", "main.main", "\n51\n", "Values returned:", "51",
+		"[996004,998001]", `main.role = "pricing"`, "Goroutine 1 - User:", "[1 goroutines]", "main.main", "(dlv) 51\n", "Values returned:", "51",
 		"Command failed", "nosuch", "Breakpoint 2 (disabled)", "cond quantity == 6", "lull does not have Delve's method")
 	equal(t, "the prices", <-prices, "36 51")
 	s.awaitBreakpoints(0)

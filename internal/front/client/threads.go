@@ -37,7 +37,7 @@ func Unmerge(stacks []api.GoroutineStack) (all []Goroutine) {
 			g.Frames = []api.Frame{{Function: "?", Library: true}}
 		}
 		g.Title = g.Start()
-		own := slices.IndexFunc(g.Frames, func(f api.Frame) bool { return !f.Library && f.Gap == "" })
+		own := slices.IndexFunc(g.Frames, api.Frame.IsOwn)
 		if own >= 0 {
 			g.Title = g.Frames[own]
 		}

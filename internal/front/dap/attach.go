@@ -10,6 +10,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/front/client"
+	"lull.example/lull/internal/front/prompt"
 )
 
 // options are the fields of an attach request that lull knows. It ignores the rest.
@@ -81,6 +82,7 @@ func (a *adapter) attach(ctx context.Context, o options) (any, error) {
 		return nil, client.Advise(err)
 	}
 	a.session.FollowStops()
+	a.console = prompt.NewConsole(a.session, driver{a})
 	o.Group = cmp.Or(o.Group, api.AnyGroup)
 	if o.Hit = cmp.Or(o.Hit, client.DefaultHit()); o.Hit != "" {
 		a.waiting = []string{o.Hit}

@@ -14,24 +14,33 @@ import (
 	"lull.example/lull/internal/front/render"
 )
 
-// thread is the editor's one thread. Some editors resume by themselves when a
-// second one stops, so hits that coincide are shown on it in turn.
-const thread = 1
-
 var errRunning = errors.New("the fleet is running")
 
 // A stop is what the editor knows of the fleet while that is stopped for its user.
 type stop struct {
 	state      api.FleetState
-	failure    *failure              // nil unless the stop is at a panic or a fatal error
-	record     *record               // nil unless it is a snapshot
-	frames     []protocol.StackFrame // nil until asked for
-	scopes     map[int]api.Scope     // by frame id; labels have none
-	containers map[int]*container    // by variables reference
+	failure    *failure                         // nil unless the stop is at a panic or a fatal error
+	record     *record                          // nil unless it is a snapshot
+	frames     map[int][]protocol.StackFrame    // by thread, as they are asked for
+	scopes     map[int]api.Scope                // by frame id; labels have none
+	containers map[int]*container               // by variables reference
+	console    struct{ editors, own api.Scope } // see consoleScope
+
+	threads   []goroutineThread
+	listing   chan listing // nil unless more of them are being read
+	hasListed bool
+}
+
+// hitID is empty in a pause by hand. Readings name their hit, since the fleet may move to another before the editor hears.
+func (s *stop) hitID() string {
+	if s.state.Hit == nil {
+		return ""
+	}
+	return s.state.Hit.ID
 }
 
 func newStop(state api.FleetState) *stop {
-	return &stop{state: state, scopes: map[int]api.Scope{}, containers: map[int]*container{}}
+	return &stop{state: state, frames: map[int][]protocol.StackFrame{}, scopes: map[int]api.Scope{}, containers: map[int]*container{}}
 }
 
 // followFleet tells the editor if the fleet has stopped for its user, or resumed.
@@ -100,14 +109,6 @@ func (s *stop) describe(armed []*breakpoint) protocol.StoppedEventBody {
 		body.Reason, body.Description, body.Text = "exception", "Paused on "+s.failure.kind, render.Escape(s.failure.message)
 	}
 	return body
-}
-
-func (a *adapter) threads(context.Context, anything) (any, error) {
-	name := "fleet"
-	if a.stop != nil && a.stop.state.Hit != nil {
-		name = "request in " + render.Escape(a.stop.state.Hit.Process)
-	}
-	return protocol.ThreadsResponseBody{Threads: []protocol.Thread{{Id: thread, Name: name}}}, nil
 }
 
 // resume ends only a stop that the editor was shown.

@@ -1,7 +1,7 @@
 // Package dap is `lull dap`: it serves editors over the Debug Adapter Protocol.
 // Each editor is a session, so its breakpoints and holds end with it.
 //
-// The editor sees one thread, whose stack is the current request's across services.
+// The editor's first thread is the current request, whose stack crosses services. The others are goroutines.
 package dap
 
 import (
@@ -18,6 +18,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/front/client"
+	"lull.example/lull/internal/front/prompt"
 	"lull.example/lull/internal/front/render"
 )
 
@@ -38,6 +39,7 @@ type adapter struct {
 	later   []func() // what must follow the response to the current request
 
 	session     *client.Session // nil until attach
+	console     *prompt.Console // likewise
 	options     options
 	firstLine   int // what the editor calls a file's first line
 	firstColumn int
@@ -86,7 +88,13 @@ func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, ad
 		} else if a.configured {
 			changed, hits = a.session.Changed, a.session.Hits
 		}
+		var listed <-chan listing
+		if a.stop != nil {
+			listed = a.stop.listing
+		}
 		select {
+		case found := <-listed:
+			a.announceThreads(found)
 		case r := <-requests:
 			a.answer(ctx, r)
 		case <-changed:
@@ -174,7 +182,7 @@ func (a *adapter) handlerOf(command string) (handler, error) {
 		"continue":                (*adapter).resume,
 		"pause":                   (*adapter).pause,
 		"next":                    step(api.StepOver),
-		"stepIn":                  handle((*adapter).stepIn),
+		"stepIn":                  step(api.StepInto),
 		"stepInTargets":           (*adapter).stepInTargets,
 		"stepOut":                 step(api.StepOut),
 		"stepBack":                goBack(1),

@@ -50,7 +50,7 @@ func (a *adapter) runConsoleCommand(ctx context.Context, command string) (any, e
 	case ":stops":
 		result, err = "Your breakpoints now stop the fleet.", a.switchBreakpoints(ctx, false)
 	default:
-		err = errors.New("this console knows " + consoleCommands)
+		err = errors.New("this console knows " + consoleCommands + ", and the commands that `help` lists")
 	}
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/front/client"
 )
 
@@ -21,6 +22,12 @@ func (a *adapter) inSnapshot() bool { return a.stop != nil && a.stop.record != n
 
 func (a *adapter) openSnapshot(ctx context.Context, hit string) {
 	list, err := api.GetSteps.Call(ctx, a.session.Client, api.HitRequest{Hit: hit})
+	if rpc.CodeOf(err) == rpc.NotFound {
+		stack, _ := api.GetStack.Call(ctx, a.session.Client, api.StackRequest{Hit: hit}) // the first error says more
+		if stack.Hit != nil && stack.Hit.Kind == api.HitCapture {
+			list.Steps, err = []api.Hit{*stack.Hit}, nil
+		}
+	}
 	if err != nil {
 		a.sayf("Hit %s cannot be opened: %v", hit, err)
 		return

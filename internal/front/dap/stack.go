@@ -18,47 +18,39 @@ func (a *adapter) stackTrace(ctx context.Context, arguments protocol.StackTraceA
 	if a.stop == nil {
 		return nil, errRunning
 	}
-	if a.stop.frames == nil {
-		if err := a.loadFrames(ctx); err != nil {
+	id := cmp.Or(arguments.ThreadId, thread)
+	if a.stop.frames[id] == nil {
+		err := a.loadFrames(ctx, id)
+		if err != nil {
 			return nil, err
 		}
 	}
-	all := a.stop.frames
+	all := a.stop.frames[id]
 	return protocol.StackTraceResponseBody{StackFrames: api.PageOf(all, api.Page{Start: arguments.StartFrame, Count: arguments.Levels}), TotalFrames: len(all)}, nil
 }
 
-// loadFrames lays out the stack, with a label for each hop and gap. Not every
-// editor styles labels, so their text stands alone.
-func (a *adapter) loadFrames(ctx context.Context) error {
-	label := func(format string, args ...any) {
-		name := "── " + render.Escape(fmt.Sprintf(format, args...)) + " ──"
-		a.stop.frames = append(a.stop.frames, protocol.StackFrame{Id: a.newID(), Name: name, PresentationHint: "label"})
+// loadFrames lays out a thread's stack, with a label for each hop and gap.
+func (a *adapter) loadFrames(ctx context.Context, id int) error {
+	scope, err := a.scopeOf(ctx, id)
+	if err != nil {
+		return err
 	}
-	if a.stop.state.Hit == nil {
-		label("the fleet is paused by hand; `lull goroutines` shows what it was doing")
-		return nil
-	}
-	hit := a.stop.state.Hit.ID // named, since the fleet may move to another before the editor hears
-	stack, err := api.GetStack.Call(ctx, a.session.Client, api.StackRequest{Hit: hit})
+	stack, err := api.GetStack.Call(ctx, a.session.Client, client.StackOf(scope))
 	if err != nil {
 		return err
 	}
 	sources := map[api.SourceRequest]*protocol.Source{}
-	for i, f := range stack.Frames {
+	for _, row := range render.Outline(stack.Frames, a.options.ShowLibraryFrames) {
+		if row.Label != "" {
+			a.stop.frames[id] = append(a.stop.frames[id], protocol.StackFrame{Id: a.newID(), Name: row.Label, PresentationHint: "label"})
+			continue
+		}
+		if row.Frame < stack.Opening && !a.options.ShowLibraryFrames { // editors open the first frame
+			continue
+		}
+		f := stack.Frames[row.Frame]
 		if stack.Snapshot {
-			f.Hit = hit
-		}
-		if f.Gap != "" {
-			label("%s", render.Gap(f))
-			continue
-		}
-		if i > 0 && !render.SameHop(stack.Frames[i-1], f) {
-			label("%s %s (%s on %s)%s", cmp.Or(f.Tie, api.CalledBy), f.Process, f.Group, f.Host, render.Caveats(f))
-		} else if i > 0 && f.Tie != "" && f.Place.Goroutine != stack.Frames[i-1].Place.Goroutine {
-			label("%s goroutine %d%s", f.Tie, f.Place.Goroutine, render.Caveats(f))
-		}
-		if f.Library && i > 0 && !a.options.ShowLibraryFrames {
-			continue
+			f.Hit = scope.Hit
 		}
 		if sources[fileOf(f)] == nil {
 			sources[fileOf(f)] = a.sourceOf(ctx, fileOf(f))
@@ -70,10 +62,11 @@ func (a *adapter) loadFrames(ctx context.Context) error {
 		if f.LineInferred {
 			frame.Name += render.LineInferredMark
 		}
-		if f.Library {
+		if !f.IsOwn() {
 			frame.PresentationHint = "subtle"
 		}
-		a.stop.frames, a.stop.scopes[frame.Id] = append(a.stop.frames, frame), api.Scope{Hit: hit, Frame: i}
+		scope.Frame = row.Frame
+		a.stop.frames[id], a.stop.scopes[frame.Id] = append(a.stop.frames[id], frame), scope
 	}
 	return nil
 }

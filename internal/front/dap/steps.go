@@ -1,15 +1,12 @@
 package dap
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"go/parser"
-	"io"
 	"slices"
-	"strings"
 
 	protocol "github.com/google/go-dap"
-	"github.com/spf13/pflag"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/front/client"
@@ -21,13 +18,29 @@ type stepping struct {
 	cancel context.CancelFunc
 }
 
+// stepArguments are those of next, stepIn and stepOut.
+type stepArguments struct{ ThreadID, TargetID int }
+
 func step(kind api.StepKind) handler {
-	return func(a *adapter, ctx context.Context, _ anything) (any, error) {
-		return nil, a.beginStep(ctx, api.StepRequest{Kind: kind})
-	}
+	return handle(func(a *adapter, ctx context.Context, arguments stepArguments) (any, error) {
+		request := api.StepRequest{Kind: kind}
+		switch id := arguments.TargetID; {
+		case arguments.ThreadID > thread:
+			a.stopAgain(ctx)
+			return nil, errors.New("only the request that has hit can be stepped; select the first thread")
+		case kind != api.StepInto:
+		case id == 0 && a.options.StepIntoLibraries, id > 0 && id == len(a.targets)+1:
+			request.Kind = api.StepLibraries
+		case id < 0 || id > len(a.targets):
+			return nil, errors.New("there is no such target to step into")
+		case id > 0:
+			request = api.StepRequest{Kind: api.StepRemote, Group: a.targets[id-1]}
+		}
+		return nil, a.beginSteps(ctx, request, 1)
+	})
 }
 
-func (a *adapter) beginStep(ctx context.Context, request api.StepRequest) error {
+func (a *adapter) beginSteps(ctx context.Context, request api.StepRequest, count int) error {
 	switch {
 	case a.stop == nil:
 		return errRunning
@@ -44,11 +57,13 @@ func (a *adapter) beginStep(ctx context.Context, request api.StepRequest) error 
 	a.stop, a.stepping = nil, &stepping{result, cancel}
 	go func() {
 		defer cancel()
-		state, err := api.Step.Call(ctx, c, request)
-		if err == nil && state.Notice != "" {
-			err = errors.New(state.Notice)
-		}
-		result <- err
+		var notice error
+		err := client.Step(ctx, c, request, count, func(state api.FleetState) {
+			if state.Notice != "" {
+				notice = errors.New(state.Notice)
+			}
+		})
+		result <- cmp.Or(err, notice)
 	}()
 	return nil
 }
@@ -76,54 +91,4 @@ func (a *adapter) stepInTargets(ctx context.Context, _ anything) (any, error) {
 	}
 	body.Targets = append(body.Targets, protocol.StepInTarget{Id: len(a.targets) + 1, Label: "The next function, even a library's"})
 	return body, err
-}
-
-func (a *adapter) stepIn(ctx context.Context, arguments protocol.StepInArguments) (any, error) {
-	switch id := arguments.TargetId; {
-	case id == 0 && a.options.StepIntoLibraries, id > 0 && id == len(a.targets)+1:
-		return nil, a.beginStep(ctx, api.StepRequest{Kind: api.StepLibraries})
-	case id == 0:
-		return nil, a.beginStep(ctx, api.StepRequest{Kind: api.StepInto})
-	case id < 0 || id > len(a.targets):
-		return nil, errors.New("there is no such target to step into")
-	default:
-		return nil, a.beginStep(ctx, api.StepRequest{Kind: api.StepRemote, Group: a.targets[id-1]})
-	}
-}
-
-// isStepCommand reports whether words typed in the console are `step` with a flag or `until`, neither of which is an expression.
-func isStepCommand(words []string) bool {
-	return len(words) > 1 && words[0] == "step" && (slices.Contains(words, "--remote") || slices.Contains(words, "--libraries")) ||
-		len(words) > 2 && words[0] == "until" && !isExpression(strings.Join(words, " "))
-}
-
-func isExpression(text string) bool {
-	_, err := parser.ParseExpr(text)
-	return err == nil
-}
-
-func (a *adapter) stepFromConsole(ctx context.Context, words []string) (any, error) {
-	request, flags := api.StepRequest{Kind: api.StepRemote}, pflag.NewFlagSet(words[0], pflag.ContinueOnError)
-	flags.SetOutput(io.Discard)
-	client.StepFlags(flags, &request)
-	into := client.IntoFlags(flags)
-	switch err := flags.Parse(words[1:]); {
-	case err != nil:
-		return nil, err
-	case words[0] == "step" && flags.NArg() <= 1:
-		if err := into.Apply(&request, flags.Arg(0)); err != nil {
-			return nil, err
-		}
-	case words[0] == "until" && flags.NArg() == 2 && *into == client.Into{}:
-		spec := api.BreakpointSpec{Group: flags.Arg(0), Location: flags.Arg(1)}
-		client.Locate(&spec)
-		request.Until(spec)
-	default:
-		return nil, errors.New("type `step --remote [GROUP]`, `step --libraries` or `until GROUP LOCATION`")
-	}
-	err := a.beginStep(ctx, request)
-	if err == nil && a.stepping != nil { // unlike a step's response, this one does not say that the thread runs
-		a.afterwards(a.continued)
-	}
-	return protocol.EvaluateResponseBody{}, err
 }

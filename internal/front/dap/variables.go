@@ -143,23 +143,40 @@ func (a *adapter) view(scope api.Scope, v api.Variable) protocol.Variable {
 	return view
 }
 
+// frameScope returns the scope of an editor's frame, or for none that of the first thread. It is zero while the fleet runs.
+func (a *adapter) frameScope(ctx context.Context, id int) (api.Scope, error) {
+	if a.stop == nil {
+		return api.Scope{}, nil
+	}
+	if id == 0 {
+		scope, err := a.scopeOf(ctx, thread)
+		scope.Opening = true
+		return scope, err
+	}
+	scope, isFunction := a.stop.scopes[id]
+	if !isFunction {
+		return scope, errors.New("select a function's frame to evaluate in")
+	}
+	return scope, nil
+}
+
 func (a *adapter) evaluate(ctx context.Context, arguments protocol.EvaluateArguments) (any, error) {
 	words := strings.Fields(arguments.Expression)
 	if arguments.Context == "repl" && len(words) == 1 && strings.HasPrefix(words[0], ":") {
 		return a.runConsoleCommand(ctx, words[0])
 	}
+	scope, err := a.frameScope(ctx, arguments.FrameId)
+	if err != nil {
+		return nil, err
+	}
+	if arguments.Context == "repl" && a.stop != nil {
+		scope = a.stop.consoleScope(scope)
+	}
+	if arguments.Context == "repl" && a.isCommand(ctx, arguments.Expression, scope) {
+		return a.runCommand(ctx, arguments.Expression, scope)
+	}
 	if a.stop == nil {
 		return nil, errRunning
-	}
-	if arguments.Context == "repl" && isStepCommand(words) {
-		return a.stepFromConsole(ctx, words)
-	}
-	scope, ok := a.stop.scopes[arguments.FrameId]
-	if !ok && arguments.FrameId != 0 {
-		return nil, errors.New("select a function's frame to evaluate in")
-	}
-	if hit := a.stop.state.Hit; hit != nil {
-		scope.Hit = hit.ID
 	}
 	v, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: scope, Expr: arguments.Expression, Page: api.Page{OneLine: arguments.Context == "clipboard"}})
 	if err != nil {

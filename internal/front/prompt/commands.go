@@ -153,6 +153,9 @@ func (p *prompt) dispatch(ctx context.Context, line string) error {
 	if err != nil {
 		return err
 	}
+	if p.driver != nil {
+		c = c.inEditor()
+	}
 	if c.args == "" && args != "" {
 		return fmt.Errorf("%s takes no arguments", c.names[0])
 	}

@@ -183,13 +183,10 @@ func (p *prompt) step(ctx context.Context, kind api.StepKind, args string) error
 		return err
 	}
 	count, err := number(strings.Join(words, ""), 1)
-	for ; err == nil && count > 0; count-- {
-		err = p.takeStep(ctx, request)
-		if p.shown.Hit == nil {
-			break
-		}
+	if err != nil || count == 0 {
+		return err
 	}
-	return err
+	return p.takeSteps(ctx, request, count)
 }
 
 func (p *prompt) until(ctx context.Context, args string) error {
@@ -205,11 +202,14 @@ func (p *prompt) until(ctx context.Context, args string) error {
 		return err
 	}
 	request.Until(spec)
-	return p.takeStep(ctx, request)
+	return p.takeSteps(ctx, request, 1)
 }
 
-func (p *prompt) takeStep(ctx context.Context, request api.StepRequest) error {
-	return show(ctx, p, api.Step, request, func(state api.FleetState) { p.arrive(ctx, state) })
+func (p *prompt) takeSteps(ctx context.Context, request api.StepRequest, count int) error {
+	if p.driver != nil {
+		return p.driver.Step(ctx, request, count)
+	}
+	return client.Step(ctx, p.rpc, request, count, func(state api.FleetState) { p.arrive(ctx, state) })
 }
 
 func (p *prompt) hold(ctx context.Context, args string) error {

@@ -35,6 +35,7 @@ type prompt struct {
 	input      input
 	out, errs  *render.Printer
 	interrupts <-chan os.Signal
+	driver     Driver // nil but in a Console
 
 	shown api.FleetState // the state that the user last saw
 	scope api.Scope      // the selected frame

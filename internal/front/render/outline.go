@@ -20,7 +20,7 @@ func Outline(frames []api.Frame, withLibraries bool) (rows []Row) {
 	label := func(format string, args ...any) {
 		rows = append(rows, Row{Label: "── " + Escape(fmt.Sprintf(format, args...)) + " ──"})
 	}
-	withLibraries = withLibraries || !slices.ContainsFunc(frames, func(f api.Frame) bool { return f.Gap == "" && !f.Library })
+	withLibraries = withLibraries || !slices.ContainsFunc(frames, api.Frame.IsOwn)
 	for i, f := range frames {
 		switch {
 		case f.Gap != "":
@@ -32,7 +32,7 @@ func Outline(frames []api.Frame, withLibraries bool) (rows []Row) {
 		case f.Tie != "" && f.Place.Goroutine != frames[i-1].Place.Goroutine:
 			label("%s goroutine %d%s", f.Tie, f.Place.Goroutine, Caveats(f))
 		}
-		if !f.Library || i == 0 || withLibraries {
+		if f.IsOwn() || i == 0 || withLibraries {
 			rows = append(rows, Row{Frame: i})
 		}
 	}

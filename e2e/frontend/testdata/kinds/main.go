@@ -48,8 +48,8 @@ func main() {
 	}
 	k.Ring.Next = k.Ring
 	for ; ; time.Sleep(10 * time.Millisecond) {
-		look(k)
+		look(k, 8)
 	}
 }
 
-func look(k *kinds) { fmt.Fprint(io.Discard, k.Int) }
+func look(k *kinds, next int) { fmt.Fprint(io.Discard, k.Int, next) }

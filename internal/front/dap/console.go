@@ -1,0 +1,82 @@
+package dap
+
+import (
+	"context"
+	"go/parser"
+	"strings"
+
+	protocol "github.com/google/go-dap"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/prompt"
+)
+
+// The debug console takes both expressions and the prompt's commands.
+
+// A driver is how the console's commands let the fleet run.
+type driver struct{ *adapter }
+
+func (d driver) Step(ctx context.Context, request api.StepRequest, count int) error {
+	err := d.beginSteps(ctx, request, count)
+	if err == nil && d.stepping != nil { // unlike a step's response, this one does not say that the thread runs
+		d.afterwards(d.continued)
+	}
+	return err
+}
+
+func (d driver) Resume(ctx context.Context) error {
+	if d.stop == nil {
+		return errRunning
+	}
+	_, err := d.resume(ctx, nil)
+	if err == nil {
+		d.continued()
+	}
+	return err
+}
+
+func (d driver) Keep(ctx context.Context) error { return d.keepStop(ctx) }
+
+// consoleScope returns the frame in which the console works. A command such as `up` selects one, which holds until the user picks another in the editor.
+func (s *stop) consoleScope(editors api.Scope) api.Scope {
+	if s.console.editors != editors {
+		s.console.editors, s.console.own = editors, editors
+	}
+	return s.console.own
+}
+
+// isCommand tells a command from an expression. Where a line may be either, such as `stack` or `p *x`, a variable of that name wins.
+// A lone letter is never a command, so that looking for a variable `c` cannot resume the fleet.
+func (a *adapter) isCommand(ctx context.Context, line string, scope api.Scope) bool {
+	words := strings.Fields(line)
+	if len(words) == 0 || !prompt.IsCommand(words[0]) || len(words) == 1 && len(words[0]) == 1 {
+		return false
+	}
+	_, err := parser.ParseExpr(line)
+	if err == nil && a.stop != nil {
+		_, err = api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: scope, Expr: words[0]})
+	}
+	return err != nil || a.stop == nil
+}
+
+// runCommand runs one of the prompt's commands. The editor follows it to another hit, or to another process's goroutines.
+func (a *adapter) runCommand(ctx context.Context, line string, scope api.Scope) (any, error) {
+	before, shown := a.stop, api.FleetState{State: api.Running}
+	if before != nil {
+		shown = before.state
+	}
+	text, selected, err := a.console.Run(ctx, line, shown, scope)
+	switch {
+	case err != nil:
+		return nil, err
+	case a.stop != before || selected == scope || a.stepping != nil:
+	case selected.Hit != scope.Hit && selected.Hit != "":
+		a.afterwards(func() { a.openSnapshot(ctx, selected.Hit) })
+	case before != nil:
+		before.console.own = selected
+		if selected.Process != "" && selected.Process != scope.Process {
+			a.listGoroutines(ctx, []string{selected.Process})
+		}
+	}
+	return protocol.EvaluateResponseBody{Result: text}, nil
+}
