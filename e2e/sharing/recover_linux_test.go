@@ -104,3 +104,18 @@ func TestSnapshotsAreListedAfterANewKeyWithAHostAway(t *testing.T) {
 		t.Errorf("the snapshots are %+v", got)
 	}
 }
+
+// `lull up` starts its agents after its coordinator, and a busy machine may take a while over that.
+func TestARecoveryThatNobodyAskedForWaitsForALateHost(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1, "--recover")
+	c.Admin.Do("break", "counter", "main.serve", "--log", "stays")
+	crashAgent(t, c.Hosts[0])
+	c.loseDatabase(rig.Must(os.ReadFile(home.Home(c.Coordinator.Home).Identity())))
+	c.awaitRefusal()
+	time.Sleep(2 * time.Second)
+	c.bringAgentsBack()
+	if got := c.logMessages(); !slices.Equal(got, []string{"stays"}) {
+		t.Errorf("the breakpoints are %q", got)
+	}
+}

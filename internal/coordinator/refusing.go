@@ -56,7 +56,9 @@ func (m *member) refuse(ctx context.Context, term *replica.Term, why string) (er
 	recovering, done := context.WithCancel(ctx)
 	go func() {
 		defer done()
-		if !m.config.Recover && !refusal.NeedsNoChoice(recovering) {
+		if m.config.Recover {
+			refusal.AwaitHost(recovering)
+		} else if !refusal.NeedsNoChoice(recovering) {
 			return
 		}
 		_, err := refusal.Recover(recovering)

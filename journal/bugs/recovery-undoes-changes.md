@@ -11,6 +11,8 @@ Found by tracing why the programs for [new-ticket-revoked](new-ticket-revoked.md
 
 A new key's coordinator now also recovers by itself if the hosts' fleet has never had a breakpoint. No ticket, hit or count is then at stake, so there is nothing to choose.
 
+Under `lull up` the recovery came 1 s after the start, whether or not an agent had called, and then dropped every breakpoint. It now waits up to 10 s for the first.
+
 **Rejected.** Always recovering by itself would end every ticket and count, though the operator may have the newest disk at hand.
 
-**Tests.** TestWhatAnOldDiskConfirmedOutlivesItsRecovery, TestAnOldKeysRevocationsEndNoNewTicket.
+**Tests.** TestWhatAnOldDiskConfirmedOutlivesItsRecovery, TestAnOldKeysRevocationsEndNoNewTicket, TestARecoveryThatNobodyAskedForWaitsForALateHost.

@@ -26,6 +26,9 @@ import (
 // gatherTime is how long the hosts get to call before a recovery. Agents try several times a second.
 const gatherTime = time.Second
 
+// firstCallLimit is how long a recovery that nobody has asked for waits for any host. With none, every breakpoint is lost.
+const firstCallLimit = 10 * gatherTime
+
 // A Refusal serves in the coordinator's place while its state is outdated. It notes what the hosts
 // say when they try to join, and changes nothing until it is asked to recover.
 type Refusal struct {
@@ -38,6 +41,7 @@ type Refusal struct {
 	Done func()
 
 	began     time.Time
+	called    notify.Signal
 	mu        sync.Mutex
 	offers    map[string]offer // by host
 	recovered bool
@@ -100,7 +104,20 @@ func (r *Refusal) noteOffer(ctx context.Context, request hostapi.JoinRequest) (h
 		r.offers[request.Name] = offer{request, access.CallerOf(ctx).Claim}
 	}
 	r.mu.Unlock()
+	r.called.Broadcast()
 	return hostapi.Welcome{}, r.refusal()
+}
+
+// AwaitHost waits until some host has called, and the others have had time to.
+func (r *Refusal) AwaitHost(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, firstCallLimit)
+	defer cancel()
+	_ = r.called.Until(ctx, func() bool { // the fleet may have no host
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return len(r.offers) > 0
+	})
+	notify.Sleep(ctx, gatherTime)
 }
 
 // Recover begins a new era with the newest orders that the hosts have. Done follows when ctx ends.
