@@ -100,7 +100,8 @@ The founder's ticket names only the founder. With an empty home it has no key, s
   All members shared one disk. The figure from a hit to its stack is with homes in memory (6.6 to 7.0 ms with one, and 7.6 to 9.1 ms with three), so on a real disk it misses its 2 ms.
   Answering once the log has an entry, and before the state has, would save one of the three commits, but reads would then need the entries that are not applied yet.
 - **"None armed" first measured 10 s.** Each round began with the last one's pause, whose grants take that long to run out. The benchmark now starts a new fleet for each round.
-- A leader that is cut off, and a disk that hangs, have tests in `replica_test.go` but no figure of their own. To the others they look like a stopped leader, and a disk that refuses writes.
+- **A leader that is cut off, and a disk that hangs,** were timed three times each in network namespaces, with `fsfreeze`. The disk leaves stops under a second of slack: its leader grants time for 2 s more, and the next waits those grants out.
+- **A host that is destroyed in an outage** once seemed to take 35 to 60 s to drop. Of five runs of its test, the first took 36.6 s and the others 16.6 to 17.0. The first test of a process also builds lull and its programs, which took 19 s there.
 
 ## Wrong guesses
 

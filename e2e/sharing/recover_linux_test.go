@@ -84,7 +84,7 @@ func TestAnEarlierReleasesUnusedDatabaseNeedsNoRecovery(t *testing.T) {
 	}))
 	rig.Check(t, db.Close())
 	rig.Check(t, c.Coordinator.Restart())
-	c.leader()
+	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
 	ada.Do("status")
 }
 
@@ -98,7 +98,7 @@ func TestSnapshotsAreListedAfterANewKeyWithAHostAway(t *testing.T) {
 	c.rejoin(c.Hosts[1])
 	c.Admin.Do("discard", "--hit", discarded)
 	rig.Check(t, c.Coordinator.Restart())
-	c.leader()
+	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
 	c.rejoin(c.Hosts[0])
 	if got := rig.Ask[api.SnapshotList](c.Admin, "snapshots").Snapshots; len(got) != 1 || got[0].Hit.ID != kept {
 		t.Errorf("the snapshots are %+v", got)
