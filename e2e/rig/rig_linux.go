@@ -97,10 +97,13 @@ type Fleet struct {
 	Admin User
 }
 
-// Start starts a fleet with no services. It sets the configuration's Lull and Dir.
+// Start starts a fleet with no services. It sets the configuration's Lull, and its Dir if it has none.
 func Start(t testing.TB, config fleettest.Config) Fleet {
 	t.Helper()
-	config.Lull, config.Dir = Lull(), Dir(t)
+	config.Lull = Lull()
+	if config.Dir == "" {
+		config.Dir = Dir(t)
+	}
 	fleet, err := fleettest.Start(t.Context(), config)
 	return own(t, config.Dir, fleet, err)
 }

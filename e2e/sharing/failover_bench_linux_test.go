@@ -48,11 +48,11 @@ func BenchmarkStopsAfterAFailover(b *testing.B) {
 	}
 }
 
-// From a request that hits until its stack has come.
+// From a request that hits until its stack has come. All homes are on the temporary folder's disk.
 func BenchmarkHitToStackByCoordinators(b *testing.B) {
 	for _, coordinators := range []int{1, 3} {
 		b.Run(fmt.Sprint(coordinators), func(b *testing.B) {
-			c := countersIn(b, fleettest.Config{Hosts: 2, Coordinators: coordinators})
+			c := countersIn(b, fleettest.Config{Hosts: 2, Coordinators: coordinators, Dir: b.TempDir()})
 			c.Admin.Do("break", "counter", "main.serve")
 			client := c.Admin.API()
 			var times []time.Duration
