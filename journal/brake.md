@@ -117,3 +117,19 @@ the cores, and one test added 30 processes. With a quarter of the load and a sur
 Five of the six surge elections came 6.9 to 7.4 s after the fleet was steady, which is when the rate is back at 1 and the horizon lifts. One profile
 has the four daemons at 35 to 40% of both cores for those 400 ms, against about 15% before. The likely cause is that grants come more often as the rate rises.
 That was wrong too: [crowded hosts](crowded-hosts.md) has the cause and the cure.
+
+## One owner, and one measure of load
+
+Eight places slowed the clock, by six tests of "busy": the machine's load average, two samplers of `/proc/stat` with their own periods, and three memories of what those had seen.
+On sixty hosts of four cores, a capture at 400 passes a second had the clock at 0.31. The flood's test wanted more than four idle cores, which no such host ever has. And `status` named only a host.
+
+Now `agent/brake` has one `Load`, and one table of which work needs the brake at which load. The governor feeds it, and is the only caller of the pacer's brake.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What is the load of a slowed host? | It lies between the reading and the reading divided by the rate, and the last load stands while it is within those | Ten seconds of memory, as before. Once the flood's brake also goes by idle cores, a full host would let go every ten seconds. |
+| Who is charged for a flood? | Each user, by passes listed and passes read over the last second, with a read as 50 | Timing each piece of work: a goroutine's CPU time cannot be read, and most of the cost is in shared writes. |
+| Where is lost time added up? | The coordinator samples the lag at each change of the floor or the clock, and charges the growth to the causes that stood | Each cause reporting its own: they overlap, so the sum would exceed the lag. |
+| Who pays for the ramp after a pause? | Whatever stands by then, or else the last cause | |
+
+A hold hides a brake, and a brake hides the breakpoints that wait, since each slows the clock more than the next.

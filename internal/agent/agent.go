@@ -100,7 +100,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	tasks, working := errgroup.WithContext(working)
-	a := newAgent(&host{ctx: working, config: config, db: db, governor: governor.New(new(governor.HostMeter))})
+	a := newAgent(&host{ctx: working, config: config, db: db})
+	a.governor = governor.New(new(governor.HostMeter), governedFleet{a.host})
 	if err := a.open(); err != nil {
 		return err
 	}
@@ -111,8 +112,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return rpc.Serve(working, a.session.Port.Calls, a.session.Identity, a.routes()) })
 	tasks.Go(func() error { return a.outbox.Write(working, a.counts.JudgeStored, a.session.KeepElsewhere) })
 	tasks.Go(func() error { return a.hits.unread.Run(working) })
-	tasks.Go(func() error { return a.watchCores(working) })
-	tasks.Go(func() error { return a.governor.Run(working, a.fleetTime, a.brake) })
+	tasks.Go(func() error { return a.governor.Sense(working) })
+	tasks.Go(func() error { return a.governor.Run(working) })
 	tasks.Go(a.hits.watchRings)
 	tasks.Go(func() error { return a.hits.watchRuns(working) })
 	tasks.Go(func() error { return watchFreezer(working, a.freezer) })
@@ -166,7 +167,7 @@ func (a *agent) open() (err error) {
 		return err
 	}
 	a.binaries = binaries.Open(a.config.Home.AgentBuilds(), &a.members, func() { a.uplink.InventoryChanged() }, a.neededBuilds)
-	maker := &plans.Maker{Ctx: a.ctx, Book: plans.Open(a.config.Home.Plans()), Uplink: &a.uplink, Binaries: a.binaries, Brake: a.brake, Erase: a.eraseStart}
+	maker := &plans.Maker{Ctx: a.ctx, Book: plans.Open(a.config.Home.Plans()), Uplink: &a.uplink, Binaries: a.binaries, Brake: a.brakeForSymbols, Erase: a.eraseStart}
 	a.arming = arming.New(arming.Config{
 		Ctx: a.ctx, Orders: a.orders, Members: &a.members, Uplink: &a.uplink, Counts: a.counts, Losses: a.losses,
 		Plans: maker, Host: armingHost{a}, PluginDir: a.config.Home.AgentBuilds(),

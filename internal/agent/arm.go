@@ -38,4 +38,5 @@ func (a armingHost) FlushHits(ctx context.Context, match func(breakpoint int) bo
 func (a armingHost) Describe(inventory *hostapi.Inventory) {
 	inventory.Kept, inventory.Vitals = a.binaries.Kept(), a.processes.Vitals()
 	inventory.Skips, inventory.Crashed = a.losses.Stamp(), a.processes.Crashes()
+	inventory.Brake = a.governor.Causes()
 }

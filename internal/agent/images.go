@@ -31,7 +31,7 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 		}
 		if request.Stop == "" {
 			intent, _ := a.orders.Intent(request.Breakpoint)
-			reply.Wait = a.governor.Serve(governor.Key{Breakpoint: request.Breakpoint, Revision: intent.Revision}, m.PID)
+			reply.Wait = a.governor.Serve(governor.Key{Breakpoint: request.Breakpoint, Revision: intent.Revision, Owner: intent.Owner}, m.PID)
 		}
 		frozen := request.Stop != "" && a.pauses.StopsSoon(m)
 		switch copied, err := p.Link(request.Link, copier.Options{Size: request.Size, Frozen: frozen}); {

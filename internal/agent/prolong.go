@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"lull.example/lull/internal/agent/brake"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -34,8 +36,8 @@ func (v *visit) prolongPark() (done func()) {
 	}()
 	go func() {
 		notify.Sleep(ctx, brakeAfter-v.age())
-		if clock := a.clock.Load(); clock != nil && ctx.Err() == nil && a.uplink.Connected() {
-			defer clock.Brake(ctx)()
+		if ctx.Err() == nil && a.uplink.Connected() {
+			defer a.governor.Brake(ctx, brake.LargeCapture, hostapi.Payer{User: v.intent.Owner, Breakpoint: int(v.Breakpoint), Weight: 1})()
 			<-ctx.Done()
 		}
 	}()

@@ -106,6 +106,8 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 	defer stop()
 	background.Go(func() { c.roster.Run(running) })
 	background.Go(func() { c.followClock(running) })
+	background.Go(func() { c.costs.Follow(running) })
+	background.Go(func() { c.keepHouse(running, c.costs.Sample) })
 	background.Go(func() { c.keepHouse(running, c.endWhatIsDue) })
 	background.Go(func() { c.keepHouse(running, c.tidyDisk) })
 	background.Go(func() { c.keepHouse(running, c.importer.Import) })

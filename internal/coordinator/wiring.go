@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/breakpoints"
 	"lull.example/lull/internal/coordinator/clock"
+	"lull.example/lull/internal/coordinator/costs"
 	"lull.example/lull/internal/coordinator/counts"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
@@ -78,6 +79,7 @@ type coordinator struct {
 	sources     *sources.Service
 	admin       *admin.Service
 	status      *status.Service
+	costs       *costs.Meter
 	metrics     *status.Metrics
 	saving      *restore.Backups
 }
@@ -122,9 +124,10 @@ func (c *coordinator) wire() {
 		Ctx: c.ctx, Term: c.term, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Tickets: c.tickets, Audit: c.audit,
 		Clock: c.clock, Floor: c.floor, Breakpoints: c.breakpoints, Pauses: c.pauses,
 	}
+	c.costs = &costs.Meter{Orders: c.orders, Hosts: c.hosts, Clock: c.clock, Floor: c.floor}
 	c.status = &status.Service{
 		Term: c.term, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Readers: c.readers, Clock: c.clock,
-		Floor: c.floor, Blobs: c.blobs, Users: c.pauses.Users, Stacks: c.stacks, Backlog: &c.backlog,
+		Floor: c.floor, Blobs: c.blobs, Users: c.pauses.Users, Costs: c.costs, Stacks: c.stacks, Backlog: &c.backlog,
 	}
 	c.importer = &restore.AuditImporter{Audit: c.audit, Tickets: c.tickets, IsSafe: c.hasThree}
 	c.saving = &restore.Backups{Ctx: c.ctx, Home: c.member.config.Home, DB: c.db, Key: c.member.issuer.KeyFile(), Audit: c.audit}

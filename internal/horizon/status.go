@@ -45,6 +45,7 @@ type Status struct {
 	Repaying   bool // the wall clock gains on fleet time
 
 	Brake     HostID // the host that keeps the rate under 1, if any
+	Braker    HostID // a host that asks for the brake, if any
 	Silent    []HostID
 	Unaligned []HostID // their clocks are being brought to the fleet's by rate
 }
@@ -62,6 +63,7 @@ func (c *Coordinator) Status() Status {
 	}
 	if c.phase.lockstep() {
 		s.Round = time.Duration(c.pace.round)
+		s.Braker = c.view.braker
 		if c.pacedRate() < 1 || now-c.view.echo > c.cfg.Tolerance && len(c.members) > 0 {
 			s.Brake = c.slowedBy()
 		}

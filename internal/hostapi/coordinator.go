@@ -84,6 +84,7 @@ type Inventory struct {
 	Kept      []target.BuildID `json:"kept,omitempty"`   // builds of which the host has a copy
 	Vitals    *Vitals          `json:"vitals,omitempty"`
 	Skips     SkipsStamp       `json:"skips,omitzero"`
+	Brake     []BrakeCause     `json:"brake,omitempty"` // why the host slows the fleet's clock, or last did
 	Crashed   []api.Crash      `json:"crashed,omitempty"`
 }
 

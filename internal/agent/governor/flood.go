@@ -5,28 +5,23 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lull.example/lull/internal/agent/brake"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/horizon"
+	"lull.example/lull/internal/hostapi"
 )
 
 const (
 	period = 100 * time.Millisecond
-	// idlePeriod is how often the host is sensed anyway, so that its state is known at the first hit.
-	idlePeriod = 2 * time.Second
 
 	// A host whose cores are full has no room for a burst, so it is watched more closely,
 	// and brakes as soon as the agent has overdrawn a small allowance.
 	fullPeriod = period / 5
 	fullShare  = 0.025
 	fullCredit = 250 * time.Millisecond
-	// fullMemory is long because a host under the brake only looks idle.
-	fullMemory = 10 * time.Second
-	// roomMemory outlasts a burst, such as that of starting the services.
-	roomMemory = 3 * time.Second
-	// readingTime outlasts the reading of a first breakpoint's builds, which may itself fill the cores.
-	readingTime = 10 * time.Second
-	// FullSensePeriod is how often the cores of a host that has lately been full should be sensed.
-	FullSensePeriod = 500 * time.Millisecond
+
+	// payerPeriods is how long a flood keeps the same payers, since each change of them is a report to the coordinator.
+	payerPeriods = 20
 )
 
 type flood struct {
@@ -34,61 +29,19 @@ type flood struct {
 	watching atomic.Bool
 
 	// These need the governor's lock.
-	fullUntil time.Time
-	roomUntil time.Time // by the latest reading that found room
-	ample     bool      // see NoteRoom
-	keptUntil time.Time // see keepRoom
 	sendUntil time.Time
-	fullNow   bool      // by the latest reading
-	paidAt    time.Time // of the debt to a full host's allowance
+	paidAt    time.Time       // of the debt to a full host's allowance
+	changers  []hostapi.Payer // whose breakpoints were last added
 }
 
-// NoteCores says whether the host's cores are nearly full.
-func (g *Governor) NoteCores(full bool) {
+// Changing notes a change of the breakpoints, and those that it adds. The host's builds may be read for them.
+func (g *Governor) Changing(added []hostapi.Payer) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.flood.fullNow = full; full {
-		g.flood.fullUntil = g.meter.Now().Add(fullMemory)
+	if len(added) > 0 {
+		g.flood.changers = added
+		g.brake.ExpectBuilds(g.meter.Now())
 	}
-}
-
-// Full reports whether they have lately been.
-func (g *Governor) Full() bool {
-	full, _ := g.strain(false)
-	return full
-}
-
-// NoteRoom says that the cores had room though the fleet's clock ran at its full rate, and whether it would do for reading all the host's builds.
-func (g *Governor) NoteRoom(ample bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.flood.roomUntil, g.flood.ample = g.meter.Now().Add(roomMemory), ample
-}
-
-// StaysFull is Full for more than a burst, such as that of starting the services.
-func (g *Governor) StaysFull() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	now := g.meter.Now()
-	return now.Before(g.flood.fullUntil) && !g.flood.hasRoom(now)
-}
-
-func (f *flood) hasRoom(now time.Time) bool {
-	return now.Before(f.roomUntil) || now.Before(f.keptUntil)
-}
-
-// keepRoom judges the host as it was before builds began to be read. Only a recent reading counts, so this cannot go on for ever.
-func (f *flood) keepRoom(now time.Time) {
-	if f.ample && now.Before(f.roomUntil) {
-		f.keptUntil = now.Add(readingTime)
-	}
-}
-
-// Arming notes a new breakpoint, for which the host's builds may be read.
-func (g *Governor) Arming() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.flood.keepRoom(g.meter.Now())
 }
 
 // Sending notes that a part of a build is being sent. That is no flood, and ends by itself,
@@ -98,7 +51,7 @@ func (g *Governor) Sending() {
 	defer g.mu.Unlock()
 	now := g.settle()
 	g.flood.sendUntil = now.Add(2 * period)
-	g.flood.keepRoom(now)
+	g.brake.ExpectBuilds(now)
 }
 
 // Excuse notes work for a snapshot. Copying is done while the services are frozen, and sending has a pace of its own, so neither
@@ -112,33 +65,6 @@ func (g *Governor) Excuse(cost time.Duration) {
 	g.flood.sendUntil = g.meter.Now().Add(aftermath)
 }
 
-// strain reports whether the host has lately been full, and if so whether the agent takes too much of it.
-// A host that has no brake on, and has room now, was only full for a moment, perhaps of lull's own work.
-func (g *Governor) strain(braking bool) (full, overdrawn bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	now := g.settle()
-	full = now.Before(g.flood.fullUntil)
-	burst := len(g.accounts) == 0 && g.flood.hasRoom(now) // with no hits, no flood is beginning
-	return full, full && (braking || g.flood.fullNow && !burst) && until(g.flood.paidAt, now) > fullCredit
-}
-
-// awaitPeriod ends early if the host becomes overdrawn.
-func (g *Governor) awaitPeriod(ctx context.Context, braking bool) (overdrawn bool) {
-	full, was := g.strain(braking)
-	if !full {
-		notify.Sleep(ctx, period)
-		return false
-	}
-	for range period / fullPeriod {
-		notify.Sleep(ctx, fullPeriod)
-		if _, overdrawn = g.strain(braking); overdrawn && !was {
-			break
-		}
-	}
-	return overdrawn
-}
-
 // Busy notes work that cannot be refused. CPU time counts only while there is some.
 func (g *Governor) Busy() {
 	select {
@@ -147,40 +73,86 @@ func (g *Governor) Busy() {
 	}
 }
 
-// Run keeps the brake on during floods, which then cost the fleet real time instead of its deadlines.
-func (g *Governor) Run(ctx context.Context, fleetTime func() time.Duration, brake func() (release func())) error {
+// work says what the agent is spending its time on, as a flood or as a burst. The caller has the lock.
+func (g *Governor) work(isFlood bool) brake.Work {
+	switch hasHits := len(g.accounts) > 0; {
+	case hasHits && isFlood:
+		return brake.FloodOfHits
+	case hasHits:
+		return brake.BurstOfHits
+	case isFlood:
+		return brake.FloodOfChanges
+	}
+	return brake.BurstOfChanges
+}
+
+// strain reports whether the host is too full for a burst, and if so whether the agent has made one.
+func (g *Governor) strain() (full, overdrawn bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.settle()
+	full = g.brake.Needs(now, g.work(false))
+	return full, full && until(g.flood.paidAt, now) > fullCredit
+}
+
+// awaitPeriod ends early if the host becomes overdrawn.
+func (g *Governor) awaitPeriod(ctx context.Context) (overdrawn bool) {
+	full, was := g.strain()
+	if !full {
+		notify.Sleep(ctx, period)
+		return false
+	}
+	for range period / fullPeriod {
+		notify.Sleep(ctx, fullPeriod)
+		if _, overdrawn = g.strain(); overdrawn && !was {
+			break
+		}
+	}
+	return overdrawn
+}
+
+// Run asks for the brake during floods, which then cost the fleet real time instead of its deadlines.
+func (g *Governor) Run(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(idlePeriod):
-			g.review(idlePeriod)
+		case <-time.After(longestWait):
+			g.review(longestWait)
 		case <-g.flood.wake:
-			g.watch(ctx, fleetTime, brake)
+			g.watch(ctx)
 		}
 	}
 }
 
 // watch returns once nothing has happened for a while.
-func (g *Governor) watch(ctx context.Context, fleetTime func() time.Duration, brake func() func()) {
+func (g *Governor) watch(ctx context.Context) {
 	const idlePeriods = 10
 	g.review(period)
 	g.flood.watching.Store(true)
 	defer g.flood.watching.Store(false)
-	release, braking := func() {}, false
+	release, strained := func() {}, 0
+	var payers []hostapi.Payer
 	for idle := 0; idle < idlePeriods && ctx.Err() == nil; idle++ {
-		began := fleetTime()
-		overdrawn := g.awaitPeriod(ctx, braking)
+		began := g.fleet.Time()
+		overdrawn := g.awaitPeriod(ctx)
 		select {
 		case <-g.flood.wake:
 			idle = 0
 		default:
 		}
 		releaseLast := release
-		release = func() {}
-		load := g.review(max(fleetTime()-began, time.Duration(float64(period)*horizon.BrakeRate)))
-		if braking = (load > 1 || overdrawn) && idle == 0; braking {
-			release = brake()
+		load := g.review(max(g.fleet.Time()-began, time.Duration(float64(period)*horizon.BrakeRate)))
+		if (load > 1 || overdrawn) && idle == 0 {
+			g.mu.Lock()
+			work := g.work(!overdrawn)
+			if strained%payerPeriods == 0 {
+				payers = g.payers()
+			}
+			g.mu.Unlock()
+			release, strained = g.Brake(ctx, work, payers...), strained+1
+		} else {
+			release, strained = func() {}, 0
 		}
 		releaseLast()
 	}

@@ -5,13 +5,17 @@
 // agent's CPU time runs up a debt, which a share of the cores pays off. While under
 // half of the credit is in use, any breakpoint may work. After that only those within
 // an equal part of the share may, so a hot line cannot crowd out a quiet one. Work that
-// cannot be refused, such as listing hits, puts the brake on once all the credit is gone.
+// cannot be refused, such as listing hits, asks for the brake once all the credit is gone.
+//
+// The governor also runs the brake.Machine, and nothing else on a host slows the fleet's clock.
 package governor
 
 import (
 	"maps"
 	"sync"
 	"time"
+
+	"lull.example/lull/internal/agent/brake"
 )
 
 // An allowance is a share of some resource, and for how long that can be taken at once.
@@ -48,18 +52,18 @@ type Meter interface {
 	Now() time.Time
 	// CPU returns all the time that the agent has run for.
 	CPU() time.Duration
-	// Sense returns the cores that the agent may use, and whether a service has lately been short of them.
-	Sense(pid int) (cores float64, crowded bool)
+	// Sense returns the load since the last call. The pid is that of a service at a breakpoint, or 0.
+	Sense(pid int) brake.Load
 }
 
 // A Governor is safe for concurrent use. It calls nothing but its meter while it is locked.
 type Governor struct {
 	meter Meter
+	fleet Fleet
 	flood flood
 
 	mu       sync.Mutex
-	cores    float64
-	crowded  bool
+	brake    brake.Machine
 	pid      int           // of the service that work was last done on
 	charged  time.Duration // of the agent's CPU time
 	excused  time.Duration // of what it is about to use, or has just used; see Excuse
@@ -74,6 +78,7 @@ type Governor struct {
 type Key struct {
 	Breakpoint int
 	Revision   int64
+	Owner      string
 }
 
 type tally struct {
@@ -88,14 +93,15 @@ type account struct {
 	cpuPaid    time.Time // of its debt to its equal part
 	delayPaid  time.Time
 	notBefore  time.Time
+	effort     float64 // its recent work, in passes listed; see payers
 	passage
 }
 
 // New returns a host's governor.
-func New(meter Meter) *Governor {
-	g := &Governor{meter: meter, charged: meter.CPU(), meanCost: longestWork, accounts: map[Key]*account{}}
+func New(meter Meter, fleet Fleet) *Governor {
+	g := &Governor{meter: meter, fleet: fleet, charged: meter.CPU(), meanCost: longestWork, accounts: map[Key]*account{}}
 	g.flood.wake = make(chan struct{}, 1)
-	g.cores, _ = meter.Sense(0)
+	g.brake.Sensed(meter.Now().Add(-time.Hour), meter.Sense(0), 1) // for its limit; the first reading has no use, and must not count as room
 	return g
 }
 
@@ -106,11 +112,12 @@ func (g *Governor) Passed(breakpoint Key, at Seat, ago time.Duration) {
 	defer g.mu.Unlock()
 	a := g.account(breakpoint, g.meter.Now())
 	then := a.asked.Add(-ago)
-	most := time.Duration(hotBurst[g.crowded]) * time.Second / hotPerSecond
+	most := time.Duration(hotBurst[g.isBusy()]) * time.Second / hotPerSecond
 	if a.passesPaid = owe(a.passesPaid, then, time.Second, hotPerSecond, most); until(a.passesPaid, then) == most {
 		a.hotUntil = then.Add(time.Second)
 	}
 	a.pass(at, then)
+	a.effort++
 	g.pid = at.PID
 }
 
@@ -145,9 +152,9 @@ func (g *Governor) Delayed(breakpoint Key, delay time.Duration) (wait time.Durat
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.settle()
-	a, allowed := g.account(breakpoint, now), delayAllowed[g.crowded]
+	a, allowed := g.account(breakpoint, now), delayAllowed[g.isBusy()]
 	if a.lastDelay = delay; now.Before(a.hotUntil) {
-		allowed.share = hotDelayShare[g.crowded]
+		allowed.share = hotDelayShare[g.isBusy()]
 	}
 	a.delayPaid = owe(a.delayPaid, now, delay, allowed.share, allowed.credit+longestWait)
 	return g.wait(a, now)
@@ -177,25 +184,26 @@ func until(t, now time.Time) time.Duration {
 
 // settle adds the CPU time that the agent has used to its debt. Time that passed unwatched has paid for itself.
 func (g *Governor) settle() (now time.Time) {
-	now, cpu, allowed := g.meter.Now(), g.meter.CPU(), cpuAllowed[g.crowded]
+	now, cpu, allowed := g.meter.Now(), g.meter.CPU(), cpuAllowed[g.isBusy()]
 	onlySending := len(g.accounts) == 0 && now.Before(g.flood.sendUntil)
 	forgiven := min(cpu-g.charged, g.excused)
 	g.excused -= forgiven
 	if used := cpu - g.charged - forgiven; g.flood.watching.Load() && !onlySending {
-		g.paidAt, g.recent.cpu = owe(g.paidAt, now, used, allowed.share*g.cores, allowed.credit*5/4), g.recent.cpu+used
-		g.flood.paidAt = owe(g.flood.paidAt, now, used, fullShare*g.cores, 2*fullCredit)
+		g.paidAt, g.recent.cpu = owe(g.paidAt, now, used, allowed.share*g.cores(), allowed.credit*5/4), g.recent.cpu+used
+		g.flood.paidAt = owe(g.flood.paidAt, now, used, fullShare*g.cores(), 2*fullCredit)
 	}
 	g.charged = cpu
 	return now
 }
 
 func (g *Governor) charge(a *account, now time.Time) {
-	allowed := cpuAllowed[g.crowded]
+	allowed := cpuAllowed[g.isBusy()]
+	a.effort += readEffort
 	if g.isQuiet(a, now) {
 		g.quiet = owe(g.quiet, now, time.Second, hostQuietPerSecond, hostQuietBurst)
 	}
 	if g.recent.works++; until(g.paidAt, now) > allowed.credit/2 {
-		part := allowed.share * g.cores / 2 / float64(len(g.accounts))
+		part := allowed.share * g.cores() / 2 / float64(len(g.accounts))
 		a.cpuPaid = owe(a.cpuPaid, now, g.meanCost, part, 10*longestWait)
 	}
 }
@@ -204,8 +212,8 @@ func (g *Governor) wait(a *account, now time.Time) time.Duration {
 	if g.isQuiet(a, now) {
 		return until(a.notBefore, now)
 	}
-	wait := min(until(a.cpuPaid, now)-ownCredit, until(g.paidAt, now)-cpuAllowed[g.crowded].credit/2)
-	if wait = max(wait, until(a.delayPaid, now)-delayAllowed[g.crowded].credit, until(a.notBefore, now)); wait > 0 {
+	wait := min(until(a.cpuPaid, now)-ownCredit, until(g.paidAt, now)-cpuAllowed[g.isBusy()].credit/2)
+	if wait = max(wait, until(a.delayPaid, now)-delayAllowed[g.isBusy()].credit, until(a.notBefore, now)); wait > 0 {
 		wait = max(wait, retryEach*time.Duration(len(g.accounts)))
 	}
 	return min(wait, longestWait)
@@ -224,21 +232,22 @@ func (g *Governor) account(breakpoint Key, now time.Time) *account {
 // review ends a period. It returns over 1 if the agent has no credit left, and took too much for so much of the fleet's time.
 func (g *Governor) review(fleetTime time.Duration) (load float64) {
 	g.mu.Lock()
-	pid := g.pid
-	g.mu.Unlock()
-	cores, crowded := g.meter.Sense(pid)
-	g.mu.Lock()
 	defer g.mu.Unlock()
-	now, allowed := g.settle(), cpuAllowed[g.crowded]
+	now, allowed := g.settle(), cpuAllowed[g.isBusy()]
 	if g.recent.works > 0 {
 		g.meanCost = (g.meanCost + min(g.recent.cpu/time.Duration(g.recent.works), longestWork)) / 2
 	}
 	if until(g.paidAt, now) > allowed.credit {
-		load = float64(g.recent.cpu) / float64(fleetTime) / (max(allowed.share, floodShare) * g.cores)
+		load = float64(g.recent.cpu) / float64(fleetTime) / (max(allowed.share, floodShare) * g.cores())
 	}
-	g.cores, g.crowded, g.recent, g.excused = cores, crowded, tally{}, g.excused/2
+	g.recent, g.excused = tally{}, g.excused/2
 	maps.DeleteFunc(g.accounts, func(_ Key, a *account) bool {
+		a.effort *= effortDecay
 		return now.Sub(a.asked) > 2*longestWait && now.After(a.cpuPaid) && now.After(a.paid)
 	})
 	return load
 }
+
+func (g *Governor) isBusy() bool { return g.brake.Load().IsBusy() }
+
+func (g *Governor) cores() float64 { return g.brake.Load().Limit }

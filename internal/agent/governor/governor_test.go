@@ -1,8 +1,12 @@
 package governor
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"lull.example/lull/internal/agent/brake"
+	"lull.example/lull/internal/hostapi"
 )
 
 // A host is simulated in steps of a millisecond.
@@ -14,9 +18,16 @@ type host struct {
 	flooded bool
 }
 
-func (h *host) Now() time.Time            { return h.now }
-func (h *host) CPU() time.Duration        { return h.cpu }
-func (h *host) Sense(int) (float64, bool) { return 2, h.crowded }
+func (h *host) Now() time.Time       { return h.now }
+func (h *host) CPU() time.Duration   { return h.cpu }
+func (h *host) Sense(int) brake.Load { return brake.Load{Cores: 2, Limit: 2, Queued: h.crowded} }
+
+// noteUse gives the governor a reading of the cores, taken at some rate of the clock.
+func (h *host) noteUse(use, rate float64) {
+	load := h.Sense(0)
+	load.Use = use
+	h.brake.Sensed(h.now, load, rate)
+}
 
 // A line is passed once in so many milliseconds.
 type line struct {
@@ -30,7 +41,7 @@ const seconds = 30
 
 func simulate(crowded bool, lines ...*line) *host {
 	h := &host{now: time.Unix(1e9, 0), crowded: crowded}
-	h.Governor = New(h)
+	h.Governor = New(h, nil)
 	h.flood.watching.Store(true)
 	for ms := range seconds * 1000 {
 		if h.now = h.now.Add(time.Millisecond); ms%100 == 0 {
@@ -138,23 +149,39 @@ func TestFullHostIsOverdrawnByABurstButNotByOneCapture(t *testing.T) {
 	h := simulate(false)
 	overdrawnAfter := func(work time.Duration) bool {
 		h.now, h.cpu = h.now.Add(fullPeriod), h.cpu+work
-		_, overdrawn := h.strain(false)
+		_, overdrawn := h.strain()
 		return overdrawn
 	}
 	if overdrawnAfter(30 * time.Millisecond) {
 		t.Error("a host with room is overdrawn")
 	}
 	h.now = h.now.Add(time.Second)
-	h.NoteCores(true)
+	h.noteUse(0.9, 1)
 	if one, burst := overdrawnAfter(4*time.Millisecond), overdrawnAfter(15*time.Millisecond); one || !burst {
 		t.Errorf("overdrawn by one capture: %v; by a burst: %v", one, burst)
 	}
-	h.NoteCores(false)
-	if _, underTheBrake := h.strain(true); !underTheBrake || overdrawnAfter(15*time.Millisecond) {
-		t.Error("a host that has room now must keep a brake that is on, and begin none")
+	if h.noteUse(0.3, 0.25); !overdrawnAfter(0) {
+		t.Error("a host that only looks idle does not keep a brake that is on")
 	}
-	h.NoteCores(true)
+	if h.noteUse(0.3, 1); overdrawnAfter(15 * time.Millisecond) {
+		t.Error("a host that has room now begins to brake")
+	}
+	h.noteUse(0.9, 1)
 	if h.now = h.now.Add(time.Second); overdrawnAfter(0) {
 		t.Error("the debt is never paid")
+	}
+}
+
+func TestAFloodIsChargedToThoseWhoCauseIt(t *testing.T) {
+	h := simulate(false)
+	for i := range 1000 {
+		h.Passed(Key{Breakpoint: 1, Owner: "ada"}, Seat{}, 0)
+		if i%4 == 0 {
+			h.Passed(Key{Breakpoint: 2 + i%5, Owner: "bob"}, Seat{}, 0)
+		}
+	}
+	want := []hostapi.Payer{{User: "ada", Breakpoint: 1, Weight: 0.8}, {User: "bob", Weight: 0.2}}
+	if got := h.payers(); !slices.Equal(got, want) {
+		t.Errorf("the payers are %+v", got)
 	}
 }

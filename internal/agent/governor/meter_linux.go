@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,31 +14,36 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/agent/brake"
 	"lull.example/lull/internal/base/proc"
 )
 
 const (
-	// A service is crowded if its threads wait this long for a core, for each unit of time that they run.
-	crowdedWait = 0.25
-	// Go queues its goroutines where the kernel cannot see them, so cores that are this busy are crowded too.
-	crowdedUse = 0.55
+	// A service is queued if its threads wait this long for a core, for each unit of time that they run.
+	queuedWait = 0.25
 	// leastRun is the time that says something about that.
 	leastRun = 5 * time.Millisecond
-	// sensePeriod spares the agent, since sensing reads some fifty files.
-	sensePeriod = 500 * time.Millisecond
+	// limitPeriod is how often the agent's own limit is read.
+	limitPeriod = 10 * time.Second
 	maxThreads  = 32
 	maxSensed   = 256
 )
 
 // A HostMeter measures this host. Sense is for one goroutine at a time.
 type HostMeter struct {
-	last        map[int]usage // by pid
-	kept        bool          // waiting, or throttled
-	full        bool
-	busy, total float64 // seconds, of the agent's cores
-	cores       float64
-	checked     time.Time
-	sensed      time.Time
+	totals
+	last    map[int]usage // by pid
+	queued  bool
+	limit   float64
+	checked time.Time
+}
+
+// totals are the kernel's counts at one reading.
+type totals struct {
+	at          time.Time
+	busy, total float64       // seconds, of the agent's cores
+	spent       time.Duration // for how long its quota would pay for all that has run under it
+	throttled   int
 }
 
 type usage struct {
@@ -51,14 +57,38 @@ func (*HostMeter) Now() time.Time { return time.Now() }
 // CPU implements Meter.
 func (*HostMeter) CPU() time.Duration { return cpuOf(os.Getpid()) }
 
-// Sense implements Meter.
-func (m *HostMeter) Sense(pid int) (cores float64, crowded bool) {
-	if time.Since(m.sensed) < sensePeriod {
-		return m.cores, m.kept || m.full
+// Sense implements Meter. The first reading has no use.
+func (m *HostMeter) Sense(pid int) brake.Load {
+	if time.Since(m.checked) > limitPeriod {
+		m.limit, m.checked = allowedCores(), time.Now()
 	}
-	m.sensed = time.Now()
-	if time.Since(m.checked) > 10*time.Second {
-		m.cores, m.checked = allowedCores(), time.Now()
+	last := m.totals
+	m.totals = totals{at: time.Now(), spent: quotaSpent(), throttled: throttlesOf(os.Getpid())}
+	var cores int
+	m.busy, m.total, cores = coreSeconds()
+	load := brake.Load{Limit: m.limit, Queued: m.isQueued(pid)}
+	if last.at.IsZero() {
+		return load
+	}
+	quota := load
+	quota.Cores, quota.Use = m.limit, min(1, max(0, (m.spent-last.spent).Seconds()/m.at.Sub(last.at).Seconds()))
+	if m.throttled > last.throttled {
+		quota.Use = 1
+		return quota
+	}
+	if m.total > last.total { // the services may use all these cores, however few the agent's own limit leaves it
+		load.Cores, load.Use = float64(cores), (m.busy-last.busy)/(m.total-last.total)
+	}
+	if m.spent > 0 && quota.Idle() < load.Idle() {
+		return quota
+	}
+	return load
+}
+
+// isQueued reports whether a service has lately been kept from running.
+func (m *HostMeter) isQueued(pid int) bool {
+	if pid == 0 {
+		return false
 	}
 	if m.last == nil || len(m.last) > maxSensed {
 		m.last = map[int]usage{}
@@ -66,16 +96,10 @@ func (m *HostMeter) Sense(pid int) (cores float64, crowded bool) {
 	now, last := usageOf(pid), m.last[pid]
 	ran, throttled := now.ran-last.ran, now.throttled > last.throttled && last != usage{}
 	if throttled || ran < 0 || ran >= leastRun {
-		m.last[pid], m.kept = now, throttled || ran > 0 && float64(now.waited-last.waited) > crowdedWait*float64(ran)
+		m.last[pid], m.queued = now, throttled || ran > 0 && float64(now.waited-last.waited) > queuedWait*float64(ran)
 	}
-	if pid == 0 || ran == 0 {
-		m.kept = false
-	}
-	const leastSeconds = 0.3 // the kernel counts in hundredths
-	if busy, total, _ := coreSeconds(); total-m.total >= leastSeconds {
-		m.busy, m.total, m.full = busy, total, busy-m.busy > crowdedUse*(total-m.total)
-	}
-	return m.cores, m.kept || m.full
+	m.queued = m.queued && ran != 0
+	return m.queued
 }
 
 // allowedCores returns how many cores this process may use, by its affinity and its quotas.
@@ -161,4 +185,28 @@ func quotaOf(dir string) float64 {
 func readFile(dir, name string) string {
 	text, _ := os.ReadFile(path.Join(dir, name)) // each version has its own files
 	return string(text)
+}
+
+// quotaSpent adds up processes, since the first version of cgroups keeps no account beside a quota.
+func quotaSpent() (spent time.Duration) {
+	for _, dir := range cgroupsOf(os.Getpid()) {
+		if quota := quotaOf(dir); quota < float64(runtime.NumCPU()) {
+			var used time.Duration
+			for text := range strings.FieldsSeq(readFile(dir, "cgroup.procs")) {
+				if pid, _ := strconv.Atoi(text); pid > 0 { // those of another namespace show as zero
+					used += cpuOf(pid)
+				}
+			}
+			spent = max(spent, time.Duration(float64(used)/quota))
+		}
+	}
+	return spent
+}
+
+// cpuOf returns all the time that a process has run for, or zero if it has gone.
+func cpuOf(pid int) time.Duration {
+	const scheduled = 2 // as in clock_getcpuclockid
+	var now unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|scheduled), &now)
+	return time.Duration(now.Nano())
 }

@@ -1,7 +1,6 @@
 package proc
 
 import (
-	"fmt"
 	"os"
 	"runtime"
 	"strconv"
@@ -12,17 +11,6 @@ import (
 
 // Cores is how many this process could use when it started.
 var Cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
-
-// SpareCores estimates how many of the cores that this process may use are idle. It
-// errs low: the load of the whole machine counts against them.
-func SpareCores() float64 {
-	text, _ := os.ReadFile("/proc/loadavg")
-	var lastMinute, longer, now float64
-	if _, err := fmt.Sscanf(string(text), "%f %f %f %f/", &lastMinute, &longer, &longer, &now); err != nil {
-		return 0
-	}
-	return float64(Cores) - max(lastMinute, now-1) // the caller is running too
-}
 
 // shortSlice is the least that the kernel allows.
 const shortSlice = 100 * time.Microsecond

@@ -9,17 +9,6 @@ import (
 	"lull.example/lull/internal/base/must"
 )
 
-func TestBusyThreadsAreNotSpare(t *testing.T) {
-	for range runtime.GOMAXPROCS(0) {
-		go func() {
-			for t.Context().Err() == nil {
-				runtime.Gosched()
-			}
-		}()
-	}
-	must.Happen(t, "no core seemed spare", func() bool { return SpareCores() <= 1 })
-}
-
 func TestWakingPromptlyKeepsThePriority(t *testing.T) {
 	runtime.LockOSThread() // and so the thread ends with the test
 	must.Succeed(t, unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 19))

@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/clock"
+	"lull.example/lull/internal/coordinator/costs"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
@@ -41,6 +42,7 @@ type Service struct {
 	Floor   *floor.Floor
 	Stacks  *stacks.Service
 	Backlog *backlog.Backlog
+	Costs   *costs.Meter
 	Users   func() []string
 
 	warned  sync.Map // users who were told what will notice a pause
@@ -68,6 +70,7 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 		Processes: []api.Process{},
 		Readers:   c.Readers.List(),
 		Users:     c.Users(),
+		Costs:     c.Costs.Costs(),
 		Jobs:      c.jobs(),
 		Outside:   c.outside.list(time.Now()),
 	}

@@ -70,6 +70,7 @@ func (p *Printer) Status(s api.Status, all bool) {
 	p.Holds(s.Holds)
 	p.jobs(s.Jobs)
 	p.clock(s.Clock)
+	p.costs(s.Costs)
 	var hosts, silent []string
 	for _, h := range s.Hosts {
 		hosts = append(hosts, h.Name)

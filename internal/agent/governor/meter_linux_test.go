@@ -22,10 +22,11 @@ func TestBusyCoreIsFullUnlessTheHostIsLarge(t *testing.T) {
 		}
 	}
 	must.Succeed(t, unix.SchedSetaffinity(0, &one))
-	var shared, alone CoreWatch
-	isFull := func(w *CoreWatch, agents int) bool {
-		shortage := w.Sense(agents)
-		full, exhausted := shortage.Full, shortage.Exhausted
+	var shared, alone HostMeter
+	isFull := func(w *HostMeter, agents int) bool {
+		load := w.Sense(0)
+		load.Agents = agents
+		full, exhausted := load.IsFull(), load.IsExhausted()
 		if exhausted && !full || full && !exhausted && agents == proc.Cores {
 			t.Errorf("with %d agents it is full: %v, and exhausted: %v", agents, full, exhausted)
 		}
@@ -36,29 +37,7 @@ func TestBusyCoreIsFullUnlessTheHostIsLarge(t *testing.T) {
 	}
 	for began := cpuOf(os.Getpid()); cpuOf(os.Getpid())-began < 200*time.Millisecond; {
 	}
-	if shared, alone := isFull(&shared, proc.Cores), isFull(&alone, 1); !shared || alone != (proc.Cores < roomyCores) {
+	if shared, alone := isFull(&shared, proc.Cores), isFull(&alone, 1); !shared || alone != (allowedCores() < 8) {
 		t.Errorf("with an agent for each of %d cores it is full: %v; with one agent: %v", proc.Cores, shared, alone)
-	}
-}
-
-func TestShortageGoesByIdleCores(t *testing.T) {
-	all := Shortage{Full: true, Exhausted: true, Cramped: true}
-	for _, c := range []struct {
-		use, cores float64
-		agents     int
-		want       Shortage
-	}{
-		{0.65, 1, 3, Shortage{Cramped: true}},
-		{0.8, 8, 3, Shortage{}},
-		{0.85, 8, 3, Shortage{Full: true}},
-		{0.9, 8, 3, Shortage{Full: true, Cramped: true}},
-		{0.85, 2, 1, Shortage{Full: true, Cramped: true}},
-		{0.85, 2, 3, all},
-		{0.8, 8, 50, all},
-	} {
-		var got Shortage
-		if got.add(c.use, c.cores, c.agents); got != c.want {
-			t.Errorf("%+v gave %+v", c, got)
-		}
 	}
 }
