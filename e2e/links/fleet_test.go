@@ -100,14 +100,16 @@ func (f *fleet) launch(service string) {
 	f.members[service] = rig.Must(f.Hosts[slices.Index(services, service)%2].Launch("relay", service, f.program, f.Dir, service))
 }
 
-// address waits until a service is ready.
-func (f *fleet) address(service string) string {
+func (f *fleet) address(service string) string { return f.addresses(service)["http"] }
+
+// addresses waits until a service is ready.
+func (f *fleet) addresses(service string) map[string]string {
 	var card map[string]string
 	rig.Until(f.t, service+" is ready", func() bool {
 		text, err := os.ReadFile(filepath.Join(f.Dir, service+".json"))
 		return err == nil && json.Unmarshal(text, &card) == nil
 	})
-	return card["http"]
+	return card
 }
 
 func traceOf(id int) string { return fmt.Sprintf("%032x", id) }

@@ -46,7 +46,10 @@ func TestLinks(t *testing.T) {
 		run  func(*fleet)
 	}{
 		{"stops", checkStops}, {"senders", checkSenders}, {"mine", checkMine}, {"captures", checkCaptures}, {"state", checkTraceState},
-		{"pools", checkPools}, {"sizes", checkSizes}, {"chores", checkChores}, {"steps", checkSteps}, {"load", checkUnderLoad},
+		{"pools", checkPools}, {"sizes", checkSizes}, {"chores", checkChores}, {"steps", checkSteps},
+		{"picks", checkPicks}, {"doors", checkDoors}, {"crowded", checkCrowdedPicks}, {"picks-under-load", checkPicksUnderLoad},
+		{"errors", checkErrors}, {"error-order", checkErrorOrder}, {"calls", checkCalls}, {"changes", checkChanges},
+		{"load", checkUnderLoad}, // last, since it kills services
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f.t, f.Admin.T = t, t

@@ -75,6 +75,7 @@ func (v *visit) begin(plan *hostapi.Plan) {
 	} else if v.intent.Stops() && v.Outcome != trap.Held {
 		v.state.Refused(pause.ErrStopsOff.Error())
 	}
+	v.noteError()
 	v.run()
 }
 
@@ -178,10 +179,17 @@ func (v *visit) whose(chain token.Chain, unproven *token.Chain) pass.Answer {
 func (v *visit) isOwn(chain token.Chain) bool { return chain.IsFor(v.intent.Selector()) }
 
 func (v *visit) count() {
-	ctx := noWait
-	if v.state.Holds() {
-		ctx = v.Context()
+	switch {
+	case v.state.Holds():
+		v.countWithin(v.Context())
+	case v.intent.Location == api.AtError && v.intent.Times > 0:
+		v.countError()
+	default:
+		v.countWithin(noWait)
 	}
+}
+
+func (v *visit) countWithin(ctx context.Context) {
 	v.state.Counted(v.hits.counts.Judge(ctx, v.intent, &v.record, func(c *trap.Counter) uint64 { return v.Member.Traps.Count(v.Hit, c) }))
 }
 

@@ -19,6 +19,7 @@ var (
 	GetBreakpoints = rpc.NewMethod[None, BreakpointList]("breakpoints")
 	GetHits        = rpc.NewMethod[HitsRequest, HitList]("hits")
 	GetStack       = rpc.NewMethod[StackRequest, Stack]("stack")
+	GetCalls       = rpc.NewMethod[StackRequest, CallList]("calls")
 	GetTree        = rpc.NewMethod[StackRequest, Call]("tree")
 	GetLocals      = rpc.NewMethod[LocalsRequest, VariableList]("locals")
 	Eval           = rpc.NewMethod[EvalRequest, Variable]("eval")

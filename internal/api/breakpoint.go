@@ -5,10 +5,13 @@ import "time"
 // AnyGroup as a breakpoint's group means every group whose build has the location.
 const AnyGroup = "*"
 
+// AtError is the location at which a handler answers with a 5xx, or with a gRPC status other than OK.
+const AtError = "error"
+
 // BreakpointSpec is what an engineer asks for.
 type BreakpointSpec struct {
 	Group string `json:"group"`
-	// Location is "file.go:LINE", a function, "panic", "handler-panic" or "fatal".
+	// Location is "file.go:LINE", a function, AtError, "panic", "handler-panic" or "fatal".
 	Location  string `json:"location"`
 	Condition string `json:"condition,omitempty"`
 	// If the location has the full path of a file that the client has, InModule is that
@@ -32,6 +35,10 @@ type BreakpointSpec struct {
 	Mine bool   `json:"mine,omitempty"` // only requests with the header "Lull-Tag: OWNER"
 	// Trace, if set, limits it to the request with that W3C trace id.
 	Trace string `json:"trace,omitempty"`
+	// Header, Query and Baggage limit it to requests that had all of these where they entered the fleet.
+	Header  Pairs `json:"header,omitempty"`
+	Query   Pairs `json:"query,omitempty"`
+	Baggage Pairs `json:"baggage,omitempty"`
 	// Disabled keeps it out of every process, until it is enabled.
 	Disabled bool `json:"disabled,omitempty"`
 	// Force arms even a member that may block SIGTRAP unseen, which a breakpoint would then kill.
@@ -60,7 +67,9 @@ func (s BreakpointSpec) Role() Role {
 func (s BreakpointSpec) CanStop() bool { return s.Stops() && !s.Disabled }
 
 // Selects reports whether it is only for some requests.
-func (s BreakpointSpec) Selects() bool { return s.Mine || s.Trace != "" }
+func (s BreakpointSpec) Selects() bool {
+	return s.Mine || s.Trace != "" || s.Header != "" || s.Query != "" || s.Baggage != ""
+}
 
 // Counts reports whether its passes are numbered across the fleet.
 func (s BreakpointSpec) Counts() bool { return s.HitCondition != "" || s.Times > 0 }
@@ -155,6 +164,8 @@ type Hit struct {
 	// Passes, if not zero, makes this undecided entry a run: it stands for so many passes, counted from Time to Until. It may yet grow.
 	Passes int       `json:"passes,omitempty"`
 	Until  time.Time `json:"until,omitzero"`
+	// Error, at AtError, has the operation, the status and its text.
+	Error string `json:"error,omitempty"`
 	// Inferred says that some value in the message is: see Variable.
 	Inferred bool `json:"inferred,omitempty"`
 	// LineInferred says that the line on which a step has ended is: see Frame.

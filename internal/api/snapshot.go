@@ -45,6 +45,8 @@ type HitRequest struct {
 // StepList has a snapshot's hit, and then each recorded step.
 type StepList struct {
 	Steps []Hit `json:"steps"`
+	// Values is set by a client that has kept only the steps at which an expression changed. It has one for each.
+	Values []Variable `json:"values,omitempty"`
 }
 
 // SavedRequest reads a part of a snapshot's file, or of one of its builds.

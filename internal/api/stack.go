@@ -93,6 +93,8 @@ type Frame struct {
 	Address string `json:"address,omitempty"`
 	// Awaits is set in a frame that reads from a database, and in the gap that stands for that.
 	Awaits *Outside `json:"awaits,omitempty"`
+	// Logged, in the first frame of a segment, leads to the calls of the request that it is proven to work for.
+	Logged token.Part `json:"-" cbor:"logged,omitzero"`
 	// Hit is for a client to note whose stack the frame is from, since a snapshot has its own source.
 	Hit string `json:"-"`
 }

@@ -35,6 +35,7 @@ func (c *coordinator) routes() http.Handler {
 	api.Eval.Handle(mux, limit, c.atWork(look), c.stacks.Eval)
 	api.EvalGroup.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(look)), c.stacks.EvalGroup)
 	api.GetGoroutines.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(look)), c.requests.GetGoroutines)
+	api.GetCalls.Handle(mux, limit, c.atWork(look), c.requests.GetCalls)
 	api.GetRequests.Handle(mux, limit, look, c.requests.GetRequests)
 	api.GetSource.Handle(mux, limit, c.atWork(look), c.stacks.GetSource)
 	api.GetSnapshots.Handle(mux, limit, look, c.taking.GetSnapshots)

@@ -34,5 +34,6 @@ func CheckOptions(spec api.BreakpointSpec) error {
 	if _, err := hitcount.Parse(spec.HitCondition, spec.Times); err != nil {
 		return rpc.Errorf(rpc.Invalid, "%v", err)
 	}
-	return nil
+	_, err := TermsOf(spec)
+	return err
 }

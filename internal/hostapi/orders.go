@@ -51,6 +51,8 @@ type Intent struct {
 	Revision int64 `json:"revision,omitempty"`
 	// Ticket is one more than the serial of the ticket that set it, or 0 if an earlier release did.
 	Ticket int `json:"ticket,omitempty"`
+	// Pick is what requests carry in place of its Header, Query and Baggage.
+	Pick token.Pick `json:"pick,omitempty"`
 }
 
 // Covers reports whether the intent is meant for members of a group.
@@ -61,6 +63,7 @@ func (i Intent) Selector() (s token.Selector) {
 	if i.Mine {
 		s.Owner = token.TagOf(i.Owner)
 	}
+	s.Pick = i.Pick
 	s.Trace, _ = token.ParseTrace(i.Trace) // the coordinator has checked it
 	return s
 }

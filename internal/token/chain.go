@@ -45,6 +45,9 @@ type Chain struct {
 	MayBeFetched bool `json:",omitzero"`
 	// Trace is the request's, if it came with one.
 	Trace TraceID `json:",omitzero"`
+	// Picks are the request's. Logged is set if it has any, or a tag, and then leads to its LoggedCalls.
+	Picks  Picks `json:",omitzero"`
+	Logged Part  `json:",omitzero"`
 	// Token is what the request came with. Only its Tag is set unless Origin is Remote.
 	Token Token
 	Relay Relay `json:",omitzero"`
@@ -291,6 +294,9 @@ func (p *Process) chain(line []record, work claim) (Chain, error) {
 	}
 	if c.Token, c.Trace, c.Relay = in.token, in.trace, in.relay; !in.token.Caller.IsZero() {
 		c.Origin = Remote
+	}
+	if in.token.Tag != 0 || in.picks != (Picks{}) {
+		c.Picks, c.Logged = in.picks, p.part(in.id, in.token.Caller)
 	}
 	handler, err := p.readRecord(in.handler)
 	if err != nil {

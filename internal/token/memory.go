@@ -38,6 +38,23 @@ func readWord(mem io.ReaderAt, addr uint64) (uint64, error) {
 	return b.u64(0), nil
 }
 
+// bytesOf returns the memory of structures that have only numbers. They have the same layout here as in the process.
+func bytesOf[T any](values []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), len(values)*int(unsafe.Sizeof(*new(T))))
+}
+
+// readValue fills such structures.
+func readValue[T any](mem io.ReaderAt, addr uint64, values []T) error {
+	if len(values) == 0 {
+		return nil
+	}
+	_, err := mem.ReadAt(bytesOf(values), int64(addr))
+	if err != nil {
+		return fmt.Errorf("read call records at %#x: %w", addr, err)
+	}
+	return nil
+}
+
 type core struct {
 	incarnation                           Incarnation
 	serves, fetches, traces, outdated     bool
@@ -178,6 +195,7 @@ type inbound struct {
 	followed         uint16
 	token            Token
 	relay            Relay
+	picks            Picks
 }
 
 func (p *Process) readInbound(addr uint64) (inbound, error) {
@@ -218,6 +236,9 @@ func (p *Process) readInbound(addr uint64) (inbound, error) {
 	}
 	if found.sealed && found.token.Via == ViaState {
 		found.relay, err = p.readRelay(addr)
+	}
+	if err == nil && found.sealed && found.id&abi.LullPicked != 0 && !p.core.outdated {
+		found.picks, err = p.readPicks(addr)
 	}
 	return found, err
 }

@@ -16,6 +16,8 @@ type Wanted uint64
 const (
 	WantsAll    Wanted = abi.LullWantsAll
 	WantsTraced Wanted = abi.LullWantsTraced
+	// WantsErrors makes a handler that fails pass ErrorFunction.
+	WantsErrors Wanted = abi.LullWantsErrors
 )
 
 // WantsOwner makes the sender of a message with a tag pass StepFunction, with the message's ID, so that it can be copied.

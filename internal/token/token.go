@@ -24,6 +24,8 @@ const (
 	TookFunction = "runtime.lullTook"
 	// PanicFunction does nothing. It is called with the value of a request's panic, as that is recovered.
 	PanicFunction = "runtime.lullHandlerPanic"
+	// ErrorFunction does nothing. It is called as a handler answers with an error. Its first argument says so in a string on its stack.
+	ErrorFunction = "runtime.lullHandlerError"
 )
 
 // Incarnation names one run of one process. It is never zero, and at most

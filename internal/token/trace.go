@@ -38,16 +38,17 @@ func (id TraceID) String() string {
 type Selector struct {
 	Owner Tag     `json:"owner,omitempty"`
 	Trace TraceID `json:"trace,omitzero"`
+	Pick  Pick    `json:"pick,omitempty"`
 }
 
 // IsFor reports whether the work is proven to be for a request that s picks. The zero Selector picks all work.
 func (c Chain) IsFor(s Selector) bool {
-	return s == Selector{} || !c.Unproven && c.MayBeFor(s)
+	return s == Selector{} || !c.Unproven && c.MayBeFor(s) && (s.Pick == 0 || c.Picks.Has(s.Pick))
 }
 
 // MayBeFor is IsFor with no need of proof: it is enough that such a request started the work.
 func (c Chain) MayBeFor(s Selector) bool {
-	return (s.Owner == 0 || c.Token.Tag == s.Owner) && (s.Trace.IsZero() || c.Trace == s.Trace)
+	return (s.Owner == 0 || c.Token.Tag == s.Owner) && (s.Trace.IsZero() || c.Trace == s.Trace) && (s.Pick == 0 || c.Picks.More || c.Picks.Has(s.Pick))
 }
 
 // ProvenTrace returns the trace id of the request that the work is proven to be for, or "".

@@ -34,6 +34,8 @@ func BenchmarkLinks(b *testing.B) {
 
 var wanted = flag.Bool("wanted", false, "give every message a token in BenchmarkLinks")
 
+var selectors = flag.Int("selectors", 0, "test each request against so many selectors, of which none picks it")
+
 func compareBuilds(b *testing.B, module, program string, protocols ...string) {
 	// The control has a file of its own, since processes that share one also share the CPU's caches.
 	buildPlain := func() string {
@@ -106,7 +108,7 @@ func startEcho(b *testing.B, program, protocol string, active bool) (rate func()
 }
 
 func setWanted(b *testing.B, cmd *exec.Cmd) {
-	if !*wanted {
+	if !*wanted && *selectors == 0 {
 		return
 	}
 	mem, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", cmd.Process.Pid), os.O_RDWR, 0)
@@ -114,5 +116,12 @@ func setWanted(b *testing.B, cmd *exec.Cmd) {
 	defer mem.Close()
 	records, err := token.Open(mem, locate(b, cmd.Path).Core)
 	must.Succeed(b, err)
-	must.Succeed(b, records.SetWanted(mem, token.WantsAll))
+	terms := map[token.Pick][]token.Term{}
+	for i := range *selectors {
+		terms[token.Pick(i+1)] = []token.Term{{In: token.TermKind(i % 3), Name: "user-agent", Value: strconv.Itoa(i)}}
+	}
+	must.Succeed(b, records.SetPicks(mem, token.NewPickTable(terms)))
+	if *wanted {
+		must.Succeed(b, records.SetWanted(mem, token.WantsAll))
+	}
 }

@@ -9,6 +9,8 @@ var fasthttpPlan = plan{
 		{in: "Server.*", at: insteadOf("s.Handler"), code: "lullHandler(s.Handler).serve"},
 		{in: "RequestCtx.Value", at: entry, code: "if lullIsKey($0) { return $recv.lullRequest() }"},
 		{in: "RequestHeader", at: lastField, code: "lullCalls bool"},
+		{in: "RequestCtx.Error", at: entry, code: "lullAnswer($1, $0)"},
+		{in: "HostClient.doNonNilReqResp", at: entry, code: "if log := lullStartOwnLog(); log != 0 { return $recv.lullLogCall(log, $0, $1) }"},
 		{in: "HostClient.doNonNilReqResp", at: entry, code: "defer lullSent($0, lullSend($0, $recv.Addr))"},
 		{in: "RequestHeader.Write", at: entry, code: "if $recv.lullCalls { return $recv.lullWrite($0) }"},
 	},

@@ -2,14 +2,15 @@ package weave
 
 var grpcPlan = plan{
 	transport: "gRPC",
-	added:     []string{"client.go", "grpc.go"},
+	added:     []string{"client.go", "grpc.go", "grpc_calllog.go"},
 	hooks: []hook{
+		{in: "invoke", at: entry, code: "if log := lullStartLog($0); log != 0 { return lullLogInvoke(log, $0, $1, $2, $3, $4, $5) }"},
 		{in: "invoke", at: entry, code: "defer lullEnd(lullBegin($0))"},
 		{in: "newClientStream", at: entry, code: "if $1 != unaryStreamDesc && !lullSheltered() { return lullNewStream($0, $1, $2, $3, $4) }"},
-		{in: "clientStream", at: lastField, code: "lull *lullCall"},
+		{in: "clientStream", at: lastField, code: "lull *lullCall; lullLog lullLog"},
 		{in: "clientStream.withRetry", at: entry, code: "if $recv.desc != unaryStreamDesc && $recv.lullOutside() { return $recv.lullWithRetry($0, $1) }"},
 		{in: "clientStream.SendMsg", at: entry, code: "$recv.lullSend()"},
-		{in: "clientStream.finish", at: entry, code: "$recv.lull.close()"},
+		{in: "clientStream.finish", at: entry, code: "$recv.lull.close(); lullEndLog($recv.lullLog, $0)"},
 		// Only a stream worker outlives its request.
 		{in: "Server.handleStream", at: entry, code: "if $1.LullServe() && $recv.opts.numServerWorkers > 0 { defer lullServed(true) }"},
 		{in: "serverStream.RecvMsg", at: returns, code: "lullReadMessage()"},
@@ -21,15 +22,15 @@ func grpcTransportPlan(files fileSet) plan {
 	client, server := "Stream", "Stream"
 	holds := []hook{
 		{in: "http2Server.Write", at: entry, code: "$0.lullHold()"},
-		{in: "http2Server.WriteStatus", at: entry, code: "$0.lullHold()"},
+		{in: "http2Server.WriteStatus", at: entry, code: "lullAnswer($1); $0.lullHold()"},
 		{in: "serverHandlerTransport.Write", at: entry, code: "$0.lullHold()"},
-		{in: "serverHandlerTransport.WriteStatus", at: entry, code: "$0.lullHold()"},
+		{in: "serverHandlerTransport.WriteStatus", at: entry, code: "lullAnswer($1); $0.lullHold()"},
 	}
 	if files.has("server_stream.") {
 		client, server = "ClientStream", "ServerStream"
 		holds = []hook{
 			{in: "ServerStream.Write", at: entry, code: "$recv.lullHold()"},
-			{in: "ServerStream.WriteStatus", at: entry, code: "$recv.lullHold()"},
+			{in: "ServerStream.WriteStatus", at: entry, code: "lullAnswer($0); $recv.lullHold()"},
 		}
 	}
 	const decoder = "$recv.framer.fr.ReadMetaHeaders"

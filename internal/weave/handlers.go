@@ -9,16 +9,24 @@ var grpcHandlers = plan{
 	hooks: []hook{
 		{in: "Server", at: lastField, code: "lullMethods lullMethods"},
 		{in: "Server.register", at: after("serviceInfo"), code: "$recv.lullRegister($0, $1)"},
-		{in: "Server.handleStream", at: entry, code: "$recv.lullDispatch($1.Method())"}, // after the hook that serves the request
+		{in: "Server.handleStream", at: entry, code: "$recv.lullDispatch($1.Method())"},             // after the hook that serves the request
+		{in: "Server.processUnaryRPC", at: before("Handler").ifAny(), code: "df = lullKeeping(df)"}, // later versions use RecvMsg
+		{in: "serverStream.RecvMsg", at: entry, code: "lullKeepRequest($0)"},
 	},
 }
 
 var runtimeHandlers = plan{added: []string{"runtime_handlers.go"}}
 
-var http1Handlers = plan{hooks: []hook{{in: "response.WriteHeader", at: entry, code: "lullReply()"}}}
+var http1Handlers = plan{hooks: []hook{
+	{in: "response.WriteHeader", at: entry, code: reply},
+	{in: "Error", at: entry, code: "lullComplain($2, $1)"},
+}}
+
+// reply is for a function that is given an HTTP status. Only the first counts.
+const reply = "if $0 >= 500 && !$recv.wroteHeader { lullAnswer($0) }; lullReply()"
 
 func http2Handlers(prefix string) hook {
-	return hook{in: prefix + "responseWriterState.writeHeader", at: entry, code: "lullReply()"}
+	return hook{in: prefix + "responseWriterState.writeHeader", at: entry, code: reply}
 }
 
 func (p plan) and(other plan) plan {

@@ -40,7 +40,7 @@ func httpPlan(files fileSet) plan {
 
 var http1Plan = plan{
 	transport: "HTTP",
-	added:     []string{"client.go", "server.go", "headers.go", "http.go", "http2.go"},
+	added:     []string{"client.go", "server.go", "headers.go", "http.go", "http_calllog.go", "http2.go"},
 	hooks: []hook{
 		{in: "*", at: before("parseRequestLine"), code: "lullSetTokenAside(tp)"},
 		{in: "*", at: before("readTransfer").beside("parseRequestLine"), code: "lullHear(tp, req.Header)"},
@@ -51,6 +51,7 @@ var http1Plan = plan{
 		{in: "chunkWriter.Write", at: entry, code: "lullHold()"},
 		{in: "connReader.startBackgroundRead", at: entry, code: shelter},
 
+		{in: "Transport.RoundTrip", at: entry, code: "if lullLog := LullStartLog($0); lullLog != 0 { return LullLogTrip(lullLog, $recv, $0) }"},
 		{in: "Transport.RoundTrip", at: entry, code: shelter},
 		{in: "transportRequest", at: lastField, code: "lull lullCall; lullBody *bodyEOFSignal"},
 		{in: "persistConn", at: lastField, code: "lull lullConn"},
@@ -101,7 +102,10 @@ var http2Plan = plan{transport: "HTTP/2", added: []string{"client.go", "headers.
 var xnetPlan = plan{
 	transport: "golang.org/x/net's HTTP/2",
 	added:     []string{"client.go", "headers.go", "http2.go", "xnet_http2.go"},
-	hooks:     append(http2Hooks(""), hook{in: "serverConn.runHandler", at: entry, code: "defer lullServed(lullServe($1))"}),
+	hooks: append(http2Hooks(""),
+		hook{in: "serverConn.runHandler", at: entry, code: "defer lullServed(lullServe($1))"},
+		hook{in: "Transport.RoundTrip", at: entry, code: "if lullLog := lullStartTrip($0); lullLog != 0 { return lullLogTrip(lullLog, $recv, $0) }"},
+	),
 }
 
 var hpackPlan = plan{

@@ -8,7 +8,7 @@ import (
 
 // A locator finds the places for a hook in a declaration.
 type locator struct {
-	what string
+	what string // names the place in an error; it is empty if there need be none
 	find func(decl ast.Node) []place
 }
 
@@ -152,6 +152,9 @@ func (l locator) beside(name string) locator {
 		return l.find(decl)
 	}}
 }
+
+// ifAny is for a place that some versions neither have nor need.
+func (l locator) ifAny() locator { return locator{find: l.find} }
 
 // statements visits each statement that can be given a neighbour, outside function literals.
 func statements(decl ast.Node, visit func(ast.Stmt)) {

@@ -105,7 +105,7 @@ func (h hook) place(sources []*source) error {
 			}
 		}
 	}
-	if placed != 1 {
+	if placed != 1 && h.at.what != "" {
 		return fmt.Errorf("cannot find %s in %s", h.at.what, h.in)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -52,7 +53,8 @@ type Host interface {
 type Armer struct {
 	config      Config
 	suspensions suspensions
-	preparing   sync.Mutex // see PrepareImages
+	settings    atomic.Pointer[hookSettings] // of the latest orders that a member has needed
+	preparing   sync.Mutex                   // see PrepareImages
 
 	applying sync.Mutex // guards the rest
 	version  uint64     // of the orders: the last one applied in this session

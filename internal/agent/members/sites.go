@@ -176,7 +176,7 @@ func (m *Member) BreakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan)
 		breakpoint.Places[i].PC = m.Local.ToProcess(breakpoint.Places[i].PC)
 	}
 	selector := intent.Selector()
-	breakpoint.Owner, breakpoint.Trace = selector.Owner, selector.Trace
+	breakpoint.Owner, breakpoint.Trace, breakpoint.Pick = selector.Owner, selector.Trace, selector.Pick
 	breakpoint.HoldsReply = intent.Log == "" && !plan.AgentTests
 	if !intent.Stops() {
 		breakpoint.Mode = trap.Capture

@@ -114,6 +114,10 @@ func (c *Service) addIntent(ctx context.Context, intent hostapi.Intent) (id int,
 			if id = orders.Intents.LastID + 1; nextMayBeTaken {
 				orders.Intents, id = orders.Intents.Reserve(c.Began)
 			}
+			intent.Pick, err = hostapi.PickFor(id, intent.BreakpointSpec, orders.Intents.ByID)
+			if err != nil {
+				return
+			}
 			orders.Intents = orders.Intents.With(id, intent)
 			if intent.Counts() {
 				c.Counts.Begin(id)

@@ -3,6 +3,7 @@ package hits
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -192,9 +193,22 @@ func (s *Store) page(ctx context.Context, request api.HitsRequest, owner string)
 				list.Next = filter.BeforeLast(tx, request.Latest)
 			}
 			list = filter.Page(tx, list.Next)
+			orderErrors(list.Hits)
 			hitlog.Mark(tx, &list, request)
 		})
 		return err != nil || len(list.Hits) > 0 || list.More || list.Restarted || !request.Wait
 	})
 	return list, err
+}
+
+// orderErrors sorts the hits that have errors by their times, among their own places.
+// One request fails in its deepest service first, but that host's hit may have come later than a caller's.
+func orderErrors(hits []api.Hit) {
+	failures := slices.DeleteFunc(slices.Clone(hits), func(hit api.Hit) bool { return hit.Error == "" })
+	slices.SortStableFunc(failures, func(a, b api.Hit) int { return a.Time.Compare(b.Time) })
+	for i := range hits {
+		if hits[i].Error != "" {
+			hits[i], failures = failures[0], failures[1:]
+		}
+	}
 }

@@ -35,7 +35,7 @@ func breakCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "break GROUP LOCATION",
 		Short: "Set a breakpoint in every member of a group, later ones too",
-		Long:  "Set a breakpoint in every member of a group, later ones too.\n\nLOCATION is file.go:LINE (any unambiguous end of the path), a function, panic,\nhandler-panic or fatal. The GROUP '*' means every group whose build has the location.",
+		Long:  "Set a breakpoint in every member of a group, later ones too.\n\nLOCATION is file.go:LINE (any unambiguous end of the path), a function, panic, handler-panic, fatal,\nor error: where a handler answers with a 5xx or a gRPC error. The GROUP '*' means every group whose build has the location.",
 		Example: `  lull break pricing quote.go:42 --if 'sku == 7'
   lull break pricing main.quote --capture --mine
   lull break pricing main.quote --record 20 --into --mine

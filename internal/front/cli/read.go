@@ -14,7 +14,7 @@ import (
 
 func readCommands() []*cobra.Command {
 	return []*cobra.Command{
-		statusCommand(), stackCommand(), treeCommand(), printCommand(), localsCommand(), setCommand(),
+		statusCommand(), stackCommand(), treeCommand(), callsCommand(), printCommand(), localsCommand(), setCommand(),
 		listCommand(), goroutinesCommand(), requestsCommand(), hitsCommand(),
 	}
 }
@@ -87,6 +87,13 @@ func treeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "tree", Short: "Show every call that the request has in flight"}
 	stackFlags(cmd, &request.Hit, &request.Process, &request.Goroutine)
 	return asking(cmd, api.GetTree, &request, nil, func(in *invocation, root api.Call) { in.out.Tree(root) })
+}
+
+func callsCommand() *cobra.Command {
+	var request api.StackRequest
+	cmd := &cobra.Command{Use: "calls", Short: "List the calls that a tagged or picked request has made, with what each got back"}
+	stackFlags(cmd, &request.Hit, &request.Process, &request.Goroutine)
+	return asking(cmd, api.GetCalls, &request, nil, func(in *invocation, list api.CallList) { in.out.Calls(list) })
 }
 
 func printCommand() *cobra.Command {

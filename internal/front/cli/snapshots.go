@@ -47,7 +47,17 @@ func snapshotsCommand() *cobra.Command {
 func stepsCommand() *cobra.Command {
 	var request api.HitRequest
 	cmd := &cobra.Command{Use: "steps --hit ID", Short: "List a hit and its recorded steps, each of which reads with --hit"}
-	return asking(cmd, api.GetSteps, &request, needsHit(cmd, &request.Hit), func(in *invocation, list api.StepList) { in.out.Steps(list.Steps, "") })
+	check, expr := needsHit(cmd, &request.Hit), cmd.Flags().String("changes", "", "list only the steps at which this Go `expression` has a new value")
+	return reporting(cmd, func(in *invocation) (api.StepList, error) {
+		if err := check(in); err != nil {
+			return api.StepList{}, err
+		}
+		c, err := in.client()
+		if err != nil {
+			return api.StepList{}, err
+		}
+		return client.StepsOf(in.ctx, c, request.Hit, *expr)
+	}, func(in *invocation, list api.StepList) { in.out.Steps(list, "") })
 }
 
 func discardCommand() *cobra.Command {

@@ -27,6 +27,9 @@ func BreakpointFlags(flags *pflag.FlagSet, spec *api.BreakpointSpec) {
 	flags.BoolVar(&spec.Into, "into", false, "with --record, step into calls, remote ones too")
 	flags.BoolVar(&spec.Mine, "mine", false, `fire only for requests sent with the header "Lull-Tag: YOUR-NAME", or the cookie or baggage lull-tag=YOUR-NAME`)
 	flags.StringVar(&spec.Trace, "trace", "", "fire only for the request with this W3C trace `id`")
+	flags.Var(&spec.Header, "header", "fire only for requests that entered the fleet with this header or gRPC metadata, as `NAME=VALUE`")
+	flags.Var(&spec.Query, "query", "fire only for requests that entered the fleet with this in their URL's query, as `NAME=VALUE`")
+	flags.Var(&spec.Baggage, "baggage", "fire only for requests that entered the fleet with this in their W3C baggage, as `NAME=VALUE`")
 	flags.StringVar(&spec.Log, "log", spec.Log, "record only this `message`, with its {expressions} filled in")
 	flags.StringVar(&spec.HitCondition, "hit-count", "", "fire only when the fleet-wide count passes this `test`: 5, '>= 5', '% 5'")
 	flags.IntVar(&spec.Times, "times", spec.Times, "clear the breakpoint after `N` hits in the whole fleet")
@@ -85,7 +88,7 @@ const leastTimeout = 14 * time.Millisecond
 // An option with one of these names would mean something else if it were zero or empty, as a script's unset variable is.
 var (
 	notZero  = strings.Fields("for snapshot-life hold-limit idle-limit tightest-timeout last count stop goroutine breakpoint times record")
-	notEmpty = strings.Fields("if hit process group log hit-count trace label user fleet")
+	notEmpty = strings.Fields("if changes hit process group log hit-count trace label user fleet")
 )
 
 const longestKey = "longest"

@@ -21,6 +21,7 @@ var failures = map[string]struct{ kind, expr string }{
 	"runtime.fatalpanic": {"panic", "msgs.arg.(data)"},
 	"runtime.gopanic":    {"panic", "e"},
 	token.PanicFunction:  {"panic", "value"},
+	token.ErrorFunction:  {"error", "summary"},
 	"runtime.throw":      {"fatal error", "s"},
 	"runtime.fatal":      {"fatal error", "s"},
 }

@@ -46,7 +46,7 @@ func topics() []topic {
 	}
 	return []topic{
 		{"Breakpoints", []command{
-			{names("break b"), "[GROUP] LOCATION [if EXPR]", "Stop the fleet at file.go:LINE, a line of this file, a function, panic, handler-panic or fatal", (*prompt).breakpoint, locations, false},
+			{names("break b"), "[GROUP] LOCATION [if EXPR]", "Stop the fleet at file.go:LINE, a line of this file, a function, error, panic, handler-panic or fatal", (*prompt).breakpoint, locations, false},
 			{names("capture"), "[GROUP] LOCATION [if EXPR]", "Record the stack and variables there, and stop nobody", (*prompt).capture, locations, false},
 			{names("trace t"), "[GROUP] LOCATION [if EXPR]", "Print a line at each hit, and stop nobody", (*prompt).trace, locations, false},
 			{names("condition cond"), "[-hitcount | -clear] ID [EXPR]", "Change a breakpoint's condition", (*prompt).condition, nothing, false},
@@ -68,13 +68,14 @@ func topics() []topic {
 		{"Snapshots", []command{
 			{names("snapshot"), "[GROUP] LOCATION [if EXPR]", "Copy the request's processes there, and stop the fleet only for that", (*prompt).snapshot, locations, false},
 			{names("keep"), "", "Resume, and go on reading this stop as a snapshot", (*prompt).keep, nothing, false},
-			{names("steps"), "", "List the steps that --record kept of the selected hit", (*prompt).steps, nothing, false},
+			{names("steps"), "[--changes EXPR]", "List the steps that --record kept of the selected hit", (*prompt).steps, nothing, false},
 			{names("back rev"), "[COUNT]", "Go to the recorded step before this one", (*prompt).back, nothing, true},
 			{names("forward fwd"), "[COUNT]", "Go to the recorded step after this one, and show what it changed", (*prompt).forward, nothing, true},
 			{names("save"), "FILE", "Write the selected snapshot to a file, for `lull open`", (*prompt).save, nothing, false},
 		}},
 		{"Stacks", []command{
 			{names("stack bt"), "[-full] [-all] [DEPTH]", "Show the stack across services, with variables or library frames", (*prompt).stack, nothing, false},
+			{names("calls"), "", "List the calls that this request has made, with what each got back", (*prompt).calls, nothing, false},
 			{names("tree"), "", "Show every call that this request has in flight", (*prompt).tree, nothing, false},
 			{names("frame f"), "N [COMMAND]", "Select a frame, or run one command in it", (*prompt).frame, nothing, false},
 			{names("up"), "[COUNT]", "Select the caller, passing over library frames", (*prompt).up, nothing, true},

@@ -107,7 +107,7 @@ func (p *prompt) members(ctx context.Context) (groups, processes []string) {
 
 // locations offers the files and functions of the stack, and the Go files below the working folder.
 func (p *prompt) locations(ctx context.Context) []string {
-	words := []string{"panic", "handler-panic", "fatal"}
+	words := []string{"error", "panic", "handler-panic", "fatal"}
 	stack, _ := api.GetStack.Call(ctx, p.rpc, client.StackOf(p.scope))
 	for _, f := range stack.Frames {
 		if f.Gap == "" && !f.Library {

@@ -75,6 +75,10 @@ func (p *prompt) tree(ctx context.Context, _ string) error {
 	return show(ctx, p, api.GetTree, client.StackOf(p.scope), p.out.Tree)
 }
 
+func (p *prompt) calls(ctx context.Context, _ string) error {
+	return show(ctx, p, api.GetCalls, client.StackOf(p.scope), p.out.Calls)
+}
+
 func (p *prompt) frame(ctx context.Context, args string) (err error) {
 	word, line := cutWord(args)
 	scope := p.scope

@@ -28,19 +28,28 @@ func (p *prompt) keep(ctx context.Context, _ string) error {
 	})
 }
 
+var errNoRecord = errors.New("no record is selected; make one with `break --record N`, or select one with `hit ID`")
+
 // recorded returns the steps of the selected hit, and its place among them.
 func (p *prompt) recorded(ctx context.Context) (steps []api.Hit, at int, _ error) {
 	if p.scope.Hit == "" {
-		return nil, 0, errors.New("no record is selected; make one with `break --record N`, or select one with `hit ID`")
+		return nil, 0, errNoRecord
 	}
 	list, err := api.GetSteps.Call(ctx, p.rpc, api.HitRequest{Hit: p.scope.Hit})
 	return list.Steps, slices.IndexFunc(list.Steps, func(step api.Hit) bool { return step.ID == p.scope.Hit }), err
 }
 
-func (p *prompt) steps(ctx context.Context, _ string) error {
-	steps, _, err := p.recorded(ctx)
+func (p *prompt) steps(ctx context.Context, args string) error {
+	option, expr := cutWord(args)
+	if option != "" && (option != "--changes" || expr == "") {
+		return errors.New("write `steps`, or `steps --changes EXPR`")
+	}
+	if p.scope.Hit == "" {
+		return errNoRecord
+	}
+	list, err := client.StepsOf(ctx, p.rpc, p.scope.Hit, expr)
 	if err == nil {
-		p.out.Steps(steps, p.scope.Hit)
+		p.out.Steps(list, p.scope.Hit)
 	}
 	return err
 }

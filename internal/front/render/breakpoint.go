@@ -112,7 +112,7 @@ func group(b api.Breakpoint) string {
 }
 
 func location(b api.Breakpoint) string {
-	if b.File == "" {
+	if b.File == "" || b.Location == api.AtError {
 		return b.Location
 	}
 	return Position(b.File, b.Line) + prefixed(" in ", Function(b.Function), "")
@@ -146,6 +146,9 @@ func terms(b api.Breakpoint) string {
 	add(b.Log != "", "log "+strconv.Quote(b.Log))
 	add(b.Mine, "only requests with Lull-Tag: "+b.Owner)
 	add(b.Trace != "", "only trace "+b.Trace)
+	for _, option := range b.Picks() {
+		add(option.Pairs != "", "only "+option.Name+" "+strings.Join(option.Pairs.List(), " and "))
+	}
 	return strings.Join(list, ", ")
 }
 
@@ -161,7 +164,7 @@ func prefixed(before, text, after string) string {
 func (p *Printer) Hit(h api.Hit) {
 	p.line(faint.of("%s  ", h.Time.Local().Format("15:04:05.000")), strong.of("%s", h.ID),
 		plain.of("  %-8s  breakpoint %d  ", h.Kind, h.Breakpoint), service.of("%s", cmp.Or(h.Process, "host "+h.Host)),
-		plain.of("  %s%s", Position(h.File, h.Line), prefixed("  ", h.Message, "")), inferred(h.Inferred), faint.of("%s", prefixed("  trace ", h.Trace, "")),
+		plain.of("  %s%s", cmp.Or(h.Error, Position(h.File, h.Line)), prefixed("  ", h.Message, "")), inferred(h.Inferred), faint.of("%s", prefixed("  trace ", h.Trace, "")),
 		warning.of("%s", prefixed("  (", HitNote(h), ")")+prefixed("  (", h.Warning, ")")), faint.of("%s", prefixed("  (", placeInQueue(h.Place), ")")))
 }
 

@@ -29,6 +29,9 @@ func (p *Printer) State(s api.FleetState) {
 		}
 		p.line(append([]span{marked.of("%s", cause), plain.of(": "), strong.of("%s", Function(h.Function)), plain.of(" at %s in ", Position(h.File, h.Line))},
 			append(where(api.Frame{Process: h.Process, Group: h.Group, Host: h.Host}), lineInferred(h.LineInferred))...)...)
+		if h.Error != "" {
+			p.Linef("Error: %s", h.Error)
+		}
 		if len(h.Returned) > 0 {
 			p.Linef("%s", Returned(h))
 		}

@@ -30,8 +30,9 @@ func (p *Printer) Snapshots(list []api.Snapshot) {
 }
 
 // Steps writes a table of a hit and its recorded steps, and marks one.
-func (p *Printer) Steps(steps []api.Hit, selected string) {
+func (p *Printer) Steps(list api.StepList, selected string) {
 	var rows [][]string
+	steps, heading := list.Steps, []string{"STEP", "HIT", "PROCESS", "LOCATION", "FUNCTION"}
 	for i, step := range steps {
 		number := strconv.Itoa(i)
 		if step.ID == selected {
@@ -39,7 +40,13 @@ func (p *Printer) Steps(steps []api.Hit, selected string) {
 		}
 		rows = append(rows, []string{number, step.ID, step.Process, Position(step.File, step.Line), Function(step.Function)})
 	}
-	p.Table([]string{"STEP", "HIT", "PROCESS", "LOCATION", "FUNCTION"}, rows)
+	if list.Values != nil { // so the steps are not consecutive
+		heading = append(heading[1:], "VALUE")
+		for i, v := range list.Values {
+			rows[i] = append(rows[i][1:], v.Value)
+		}
+	}
+	p.Table(heading, rows)
 	if len(steps) > 0 && steps[0].Note != "" {
 		p.Warnf("Note: %s.", steps[0].Note)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,6 +69,8 @@ type Options struct {
 	Also []image.Range
 	// StacksOnly copies nothing, and only finds the goroutine and its chain.
 	StacksOnly bool
+	// FirstString, if it is set, gets the start of the string that is the first argument of the function which a thread has just entered.
+	FirstString *string
 	// Traced, if it is set, gets the chain as soon as that is known, and again after each new start.
 	Traced func(token.Chain)
 }
@@ -245,6 +248,11 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options, 
 	if c.stacks = append(c.stacks, first); g.id == 0 {
 		g = c.addServed(g)
 	}
+	if options.FirstString != nil {
+		const longest = 1024
+		addr, size := thread.General[goruntime.ArgumentRegisters[0]], thread.General[goruntime.ArgumentRegisters[1]]
+		*options.FirstString = strings.TrimSpace(strings.ToValidUTF8(string(c.data.view(addr, min(size, longest))), "\ufffd"))
+	}
 	trace := func() error {
 		if err := c.trace(m, g, first); err != nil || pages == nil {
 			return err
@@ -325,7 +333,7 @@ func (c *copying) trace(m *image.Image, g goroutine, s *stack) (err error) {
 		}
 	}
 	// A reader knows types, so it may find the request where this finds no context. It is asked if a label depends on that.
-	if m.Unproven == nil && recorded.LacksContext() && (recorded.Token.Tag != 0 || !recorded.Trace.IsZero()) {
+	if m.Unproven == nil && recorded.LacksContext() && (recorded.Logged != token.Part{} || !recorded.Trace.IsZero()) {
 		m.Chain.Unproven, m.Unproven = false, &recorded
 	}
 	return nil

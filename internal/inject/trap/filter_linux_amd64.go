@@ -12,7 +12,7 @@ import (
 	"lull.example/lull/internal/token/abi"
 )
 
-// A filter stands for a breakpoint's Owner, Trace and G.
+// A filter stands for a breakpoint's Owner, Trace, Pick and G.
 type filter struct {
 	isG   *cond.Expr // may be nil
 	isOwn *cond.Expr // tests the request that started the goroutine; nil if the breakpoint is for every request
@@ -32,7 +32,7 @@ func (b Breakpoint) filter(exe io.ReaderAt) (f filter, _ error) {
 	if b.G != 0 {
 		f.isG = cond.Equal(cond.Reg(cond.G), cond.Const(b.G))
 	}
-	if b.Owner == 0 && b.Trace.IsZero() {
+	if b.Owner == 0 && b.Trace.IsZero() && b.Pick == 0 {
 		return filter{isG: f.isG, verdicts: []*cond.Expr{marked(marks)}}, nil
 	}
 	program, woven, err := locateRecords(exe)
@@ -46,6 +46,9 @@ func (b Breakpoint) filter(exe io.ReaderAt) (f filter, _ error) {
 	if !b.Trace.IsZero() {
 		f.isOwn = both(f.isOwn, hasTrace(servedBy(woven, cond.Reg(cond.G)), b.Trace))
 	}
+	if b.Pick != 0 {
+		f.isOwn = both(f.isOwn, hasPick(servedBy(woven, cond.Reg(cond.G)), b.Pick))
+	}
 	f.marks, f.runsHandler = marks, runsHandler(woven)
 	f.isWanted = func(request *cond.Expr) (test *cond.Expr) {
 		if b.Owner != 0 {
@@ -53,6 +56,9 @@ func (b Breakpoint) filter(exe io.ReaderAt) (f filter, _ error) {
 		}
 		if !b.Trace.IsZero() {
 			test = both(test, hasTrace(request, b.Trace))
+		}
+		if b.Pick != 0 {
+			test = both(test, hasPick(request, b.Pick))
 		}
 		return test
 	}
@@ -154,6 +160,21 @@ func hasTrace(request *cond.Expr, id token.TraceID) *cond.Expr {
 		traced := cond.And(request, cond.BitAnd(word(unsafe.Offsetof(in.Request.ID)), cond.Const(abi.LullTraced)))
 		at := unsafe.Offsetof(in.Trace)
 		return cond.And(traced, cond.And(cond.Equal(word(at), cond.Const(id[0])), cond.Equal(word(at+8), cond.Const(id[1]))))
+	})
+}
+
+// hasPick tests a *abi.LullInbound, which may be nil. It fails if the request had too many picks to tell.
+func hasPick(request *cond.Expr, pick token.Pick) *cond.Expr {
+	return cond.Let(request, func(request *cond.Expr) *cond.Expr {
+		var in abi.LullTracedInbound
+		const at, size = int64(unsafe.Offsetof(in.Picks)), int(unsafe.Sizeof(pick))
+		isPicked := cond.And(request, cond.BitAnd(wordAt(request, int64(unsafe.Offsetof(in.Request.ID))), cond.Const(abi.LullPicked)))
+		isListed := cond.Find(cond.Const(abi.LullMaxPicks), func(i *cond.Expr) *cond.Expr {
+			number := cond.Load(cond.Offset(cond.Add(request, cond.Mul(i, cond.Const(uint64(size)))), at), size)
+			return cond.Equal(number, cond.Const(uint64(pick)))
+		})
+		hasMore := cond.Load(cond.Offset(request, at+int64(unsafe.Offsetof(in.Picks.More))), 1)
+		return cond.And(isPicked, cond.Or(isListed, cond.And(hasMore, cond.Fail(cond.NoOwner))))
 	})
 }
 

@@ -73,6 +73,8 @@ type Breakpoint struct {
 	Owner token.Tag
 	// Trace, if not zero, likewise limits them to requests with this trace id.
 	Trace token.TraceID
+	// Pick, if not zero, likewise limits them to requests that have it.
+	Pick token.Pick
 	// G, if not zero, limits hits to the goroutine whose runtime.g is there.
 	G uint64
 	// Transient says that its hits are of use only to the present agent, as a

@@ -77,6 +77,9 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 	if len(frames) > 0 {
 		frames[len(frames)-1].MayBeFetched = chain.MayBeFetched
 	}
+	if len(frames) > 0 && !chain.Unproven {
+		frames[0].Logged = chain.Logged
+	}
 	return api.Segment{
 		Frames: frames, Caller: chain.Token.Caller, Above: chain.Token.Above,
 		Forwarded: chain.Token.Forwarded, Via: chain.Token.Via, Relay: chain.Relay, Span: chain.Span,

@@ -49,10 +49,11 @@ type Placement struct {
 var failures = map[string][]string{
 	"panic":         {"runtime.fatalpanic"},
 	"handler-panic": {token.PanicFunction},
+	"error":         {token.ErrorFunction},
 	"fatal":         {"runtime.throw", "runtime.fatal"},
 }
 
-var errLocationForm = errors.New("a location is file.go:LINE, a function such as pkg.Type.Method, panic, handler-panic, or fatal")
+var errLocationForm = errors.New("a location is file.go:LINE, a function such as pkg.Type.Method, error, panic, handler-panic, or fatal")
 
 // Find takes a location as its user wrote it, or as source.Pinned returned it.
 func (f Finder) Find(pinned string) (Placement, error) {
@@ -63,6 +64,9 @@ func (f Finder) Find(pinned string) (Placement, error) {
 	if names, ok := failures[location]; ok {
 		if names[0] == token.PanicFunction && f.Table.Func(names[0]) == nil {
 			return Placement{}, fmt.Errorf("%s needs a program that this version's `lull build` has built; runtime.gopanic stops at every panic", location)
+		}
+		if names[0] == token.ErrorFunction && f.Table.Func(names[0]) == nil {
+			return Placement{}, &source.NotFoundError{Message: "error needs a program that this version's `lull build` has built, with a server of net/http, gRPC or fasthttp"}
 		}
 		return f.placeFunction(names)
 	}

@@ -102,17 +102,32 @@ func lullTagOfEscaped(text string) uint32 {
 	if last := len(text) - 1; last > 0 && text[0] == '"' && text[last] == '"' {
 		text = text[1:last]
 	}
-	name := make([]byte, 0, 64)
+	return LullTagOf(string(lullAppendUnescaped(make([]byte, 0, 64), text, false)))
+}
+
+func lullAppendUnescaped(to []byte, text string, plusIsSpace bool) []byte {
 	for i := 0; i < len(text); i++ {
 		c := text[i]
-		if c == '%' && i+2 < len(text) {
-			if high, low := lullDigit(text[i+1]|0x20), lullDigit(text[i+2]|0x20); high >= 0 && low >= 0 {
-				c, i = byte(high<<4|low), i+2
-			}
+		if c == '%' || c == '+' {
+			c, i = lullUnescape(text, i, plusIsSpace)
 		}
-		name = append(name, c)
+		to = append(to, c)
 	}
-	return LullTagOf(string(name))
+	return to
+}
+
+// lullUnescape returns the byte that percent-encoded text has at i, and where that ends.
+func lullUnescape(text string, i int, plusIsSpace bool) (c byte, last int) {
+	if text[i] == '%' && i+2 < len(text) {
+		high, low := lullDigit(text[i+1]|0x20), lullDigit(text[i+2]|0x20)
+		if high >= 0 && low >= 0 {
+			return byte(high<<4 | low), i + 2
+		}
+	}
+	if text[i] == '+' && plusIsSpace {
+		return ' ', i
+	}
+	return text[i], i
 }
 
 func lullCut(text string, separator byte) (before, after string) {

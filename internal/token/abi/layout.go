@@ -52,6 +52,8 @@ type LullCore struct {
 	Outbox *LullOutbox
 	// Fetches is set once a call of the process's own has ended, or it has called C. Either may have brought it work.
 	Fetches uint64
+	// CallLog is the address of the LullCallLog, or zero.
+	CallLog uintptr
 }
 
 // A LullMarkedCall lets a step name the servers that it could not enter.
@@ -138,6 +140,10 @@ type LullRecord struct {
 	JobFrom uintptr
 	// Stores is set inside a publish that a stream will acknowledge or refuse.
 	Stores bool
+	// Logging is the number in the LullCallLog of the call that it is making, or zero.
+	Logging uint64
+	// Answer is nil until it has handled a request while some breakpoint waited for errors.
+	Answer *LullAnswer
 
 	// Asked is zero unless a server has called a handler on this goroutine.
 	Asked LullAsked
@@ -160,6 +166,17 @@ type LullSample struct {
 	At           int64
 	// Returns has return addresses, innermost first, and then zeros.
 	Returns [LullStackDepth]uintptr
+}
+
+// A LullAnswer has what is shown if a request fails.
+type LullAnswer struct {
+	// For is that request's ID.
+	For uint64
+	// Request is the server's own value for it.
+	Request any
+	// Complaint is the text of the error with which its handler is about to answer.
+	Complaint string
+	Failed    bool
 }
 
 // Bits of LullG.Jobs. Each says that two fields of the record count.
@@ -234,10 +251,11 @@ type LullInbound struct {
 // LullTraceID is a W3C trace id, high half first.
 type LullTraceID [2]uint64
 
-// LullTracedInbound is a request that has a trace id. Only those take the room for one.
+// LullTracedInbound is a request that has a trace id or picks. Only those take the room.
 type LullTracedInbound struct {
 	Request LullInbound
 	Trace   LullTraceID
+	Picks   LullPicks
 }
 
 // LullRelayedInbound is a request whose token came in a tracestate that its peer's hooks did not write.
@@ -269,10 +287,12 @@ func (via LullVia) Flags() uint64 { return uint64(via) << lullViaShift }
 const (
 	lullViaShift = 57
 	// LullFlags covers them all.
-	LullFlags = 1<<63 - 1<<lullViaShift
+	LullFlags = 1<<63 - LullPicked
+	// LullPicked says that it is part of a LullTracedInbound that has picks.
+	LullPicked = 1 << 56
 	// LullTaken says that it stands for a message, which its goroutine works on for a while.
 	LullTaken = 1 << 60
-	// LullTraced says that it is part of a LullTracedInbound.
+	// LullTraced says that it is part of a LullTracedInbound that has a trace id.
 	LullTraced = 1 << 62
 	// LullHijacked says that its handler has taken over the connection. Nothing says whose messages come on that.
 	LullHijacked = 1 << 61

@@ -31,12 +31,13 @@ type LullToken struct {
 	// Forwarded is not sent. The receiver sets it if its own peer's hooks did not write the token.
 	Forwarded bool
 	// Followed is not sent. The agent sets it to the low half-word of a mark, which the request's calls then carry.
+	// From Pack to Encode, and from Decode to Unpack, it has the wire's flags instead. A field of their own would enlarge every request.
 	Followed uint16
 }
 
 // Encode writes the token as base64url text.
 func (t *LullToken) Encode(text *[LullTextLen]byte) {
-	head := lullWireVersion<<40 | uint64(t.Step)<<32 | uint64(t.Tag)
+	head := (lullWireVersion|uint64(t.Followed))<<40 | uint64(t.Step)<<32 | uint64(t.Tag)
 	for i, word := range [...]uint64{head, t.Caller.Incarnation, t.Caller.Call, t.Above.Incarnation, t.Above.Call} {
 		c, to := lullSpell(word), text[i*lullWordChars:][:lullWordChars]
 		to[0], to[1], to[2], to[3] = byte(c>>56), byte(c>>48), byte(c>>40), byte(c>>32)
@@ -65,12 +66,12 @@ func (t *LullToken) decode(text string) bool {
 		}
 		words[i] = word
 	}
-	if words[0]>>40 != lullWireVersion || words[1] == 0 || words[2] == 0 || (words[3] == 0) != (words[4] == 0) {
+	if words[0]>>40&^lullWireFlags != lullWireVersion || words[1] == 0 || words[2] == 0 || (words[3] == 0) != (words[4] == 0) {
 		return false
 	}
 	// Field by field, since copying a value that was just put together stalls the processor.
 	t.Caller.Incarnation, t.Caller.Call, t.Above.Incarnation, t.Above.Call = words[1], words[2], words[3], words[4]
-	t.Tag, t.Step = uint32(words[0]), uint8(words[0]>>32)
+	t.Tag, t.Step, t.Followed = uint32(words[0]), uint8(words[0]>>32), uint16(words[0]>>40)&lullWireFlags
 	return true
 }
 

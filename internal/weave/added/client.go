@@ -12,15 +12,28 @@ import (
 
 type lullCall struct{ call runtime.LullCall }
 
-func lullBegin(ctx context.Context) runtime.LullCall {
+func lullBegin(ctx context.Context) runtime.LullCall { return runtime.LullBegin(lullNamedBy(ctx)) }
+
+// lullNamedBy returns a context's request, or nil.
+func lullNamedBy(ctx context.Context) *runtime.LullInbound {
 	if !runtime.LullServes() {
-		return runtime.LullBegin(nil)
+		return nil
 	}
 	in, _ := ctx.Value(runtime.LullKey{}).(*runtime.LullInbound)
 	if in == nil {
 		in = runtime.LullHeldBy(&ctx)
 	}
-	return runtime.LullBegin(in)
+	return in
+}
+
+type lullLog = runtime.LullLog
+
+// lullStartLog returns zero unless the call that is about to begin is to be logged.
+func lullStartLog(ctx context.Context) lullLog {
+	if !runtime.LullMayLog() {
+		return 0
+	}
+	return runtime.LullStartLog(lullNamedBy(ctx))
 }
 
 func lullEnd(outer runtime.LullCall) { runtime.LullEnd(outer) }

@@ -5,7 +5,9 @@ package fasthttp
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"runtime"
+	"strconv"
 	"strings"
 )
 
@@ -22,14 +24,37 @@ func (h lullHandler) serve(ctx *RequestCtx) {
 	if runtime.LullIsRelayed(ctx.lull) {
 		runtime.LullRelayedBy(ctx.lull, ctx.RemoteAddr().String())
 	}
+	if runtime.LullMayBePicked(ctx.lull) {
+		ctx.lull = lullPick(ctx.lull, &ctx.Request.Header)
+	}
 	runtime.LullServe(&runtime.LullCarrier{Request: ctx.lull})
 	defer lullServed(true)
 	verb := ctx.Request.Header.Method() // both are copied, since a handler may rewrite its request in place
 	ctx.lullAsked = append(append(ctx.lullAsked[:0], verb...), ctx.Request.Header.RequestURI()...)
 	path, _, _ := strings.Cut(b2s(ctx.lullAsked[len(verb):]), "?")
 	runtime.LullName(b2s(ctx.lullAsked[:len(verb)]), path)
+	runtime.LullKeepRequest(&ctx.Request)
 	runtime.LullStepIn()
 	h(ctx)
+	runtime.LullAnswerHTTP(ctx.Response.StatusCode(), b2s(ctx.Response.bodyBytes()))
+}
+
+func lullAnswer(code int, text string) { runtime.LullAnswerHTTP(code, text) }
+
+// lullPick reads the header as it came, since visiting its fields would parse the cookies and so change it.
+func lullPick(in *lullInbound, h *RequestHeader) *lullInbound {
+	var picker runtime.LullPicker
+	if picker.Tests(in) {
+		for lines := b2s(h.rawHeaders); lines != ""; {
+			var line string
+			line, lines, _ = strings.Cut(lines, "\n")
+			name, value, _ := strings.Cut(line, ":")
+			picker.Header(name, strings.TrimSpace(value))
+		}
+		_, query, _ := strings.Cut(b2s(h.RequestURI()), "?")
+		picker.Query(query)
+	}
+	return runtime.LullPick(in, &picker)
 }
 
 func lullIsKey(key interface{}) bool { return key == runtime.LullKey{} }
@@ -103,6 +128,24 @@ func lullLabelled(h *RequestHeader) (header map[string][]string) {
 		header[name] = append(header[name], string(h.h[i].value))
 	}
 	return header
+}
+
+func lullStartOwnLog() lullLog { return lullStartLog(context.Background()) }
+
+func (c *HostClient) lullLogCall(log lullLog, req *Request, resp *Response) (bool, error) {
+	defer log.Leave()
+	log.Add(runtime.LullOperation, b2s(req.Header.Method())+" "+req.URI().String())
+	if req.bodyStream == nil {
+		log.AddBytes(runtime.LullRequest, req.bodyBytes())
+	}
+	retry, err := c.doNonNilReqResp(req, resp)
+	if err != nil {
+		log.End(err.Error())
+		return retry, err
+	}
+	log.AddBytes(runtime.LullReplied, resp.bodyBytes())
+	log.End(strconv.Itoa(resp.StatusCode()) + " " + StatusMessage(resp.StatusCode()))
+	return retry, nil
 }
 
 // lullSend begins a call, whose header this goroutine will write. Its result is for lullSent.

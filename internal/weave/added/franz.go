@@ -25,6 +25,7 @@ func (r *Record) lullMark(ctx sync.LullContext, cl *Client) {
 		return
 	}
 	if call := sync.Lull.Send(ctx); call.ID != 0 && cl.OptValue("StreamingCompression") != true { // such a batch cannot be changed
+		call.Log("produce", r.Topic, r.Value)
 		r.Headers = append(r.Headers[:len(r.Headers):len(r.Headers)], RecordHeader{Key: sync.LullField, Value: call.Text()})
 	}
 }

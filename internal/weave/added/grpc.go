@@ -13,7 +13,17 @@ func lullSheltered() bool { return runtime.LullSheltered() }
 func lullNewStream(ctx context.Context, desc *StreamDesc, cc *ClientConn, method string, opts []CallOption) (ClientStream, error) {
 	lullShelter()
 	defer lullUnshelter()
-	return newClientStream(ctx, desc, cc, method, opts...)
+	log := lullStartLog(ctx)
+	if log == 0 {
+		return newClientStream(ctx, desc, cc, method, opts...)
+	}
+	defer log.Leave()
+	log.Add(runtime.LullOperation, method)
+	stream, err := newClientStream(ctx, desc, cc, method, opts...)
+	if err != nil {
+		lullEndLog(log, err)
+	}
+	return stream, err
 }
 
 // lullOutside reports whether this goroutine has yet to enter the stream's call.
@@ -29,7 +39,7 @@ func (cs *clientStream) lullWithRetry(op func(*csAttempt) error, onSuccess func(
 		defer lullEnd(cs.lull.resume())
 		return cs.withRetry(op, onSuccess)
 	}
-	cs.lull = new(lullCall)
+	cs.lull, cs.lullLog = new(lullCall), runtime.LullLogging()
 	defer lullEnd(cs.lull.open(cs.ctx, cs.desc.ClientStreams))
 	err := cs.withRetry(op, onSuccess)
 	if err != nil {

@@ -36,3 +36,16 @@ func (s *Server) lullDispatch(name string) {
 	}
 	runtime.LullDispatch(method)
 }
+
+func lullKeepRequest(request interface{}) { runtime.LullKeepRequest(request) }
+
+// lullKeeping takes the function that decodes a unary call's request.
+func lullKeeping(decode func(interface{}) error) func(interface{}) error {
+	if !runtime.LullAwaitsErrors() {
+		return decode
+	}
+	return func(request interface{}) error {
+		lullKeepRequest(request)
+		return decode(request)
+	}
+}

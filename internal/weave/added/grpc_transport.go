@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 )
 
 type (
@@ -73,9 +74,32 @@ func lullReadToken(decoder *hpack.Decoder, fields []hpack.HeaderField) *lullInbo
 		}
 	}
 	if labelled {
-		return runtime.LullLabel(in, &labels)
+		in = runtime.LullLabel(in, &labels)
+	}
+	if runtime.LullMayBePicked(in) {
+		return lullPick(in, fields)
 	}
 	return in
+}
+
+func lullPick(in *lullInbound, fields []hpack.HeaderField) *lullInbound {
+	var picker runtime.LullPicker
+	if picker.Tests(in) {
+		for _, f := range fields {
+			if f.Name == ":authority" {
+				f.Name = "host"
+			}
+			picker.Header(f.Name, f.Value)
+		}
+	}
+	return runtime.LullPick(in, &picker)
+}
+
+// lullAnswer takes a call's status. Another goroutine that uses a stream may write one too, and its handler's then follows.
+func lullAnswer(answer *status.Status) {
+	if runtime.LullAwaitsErrors() && answer.Code() != 0 && runtime.LullIsHandler() {
+		runtime.LullFail(int(answer.Code()), answer.Code().String(), answer.Message())
+	}
 }
 
 // LullServe makes this goroutine the stream's handler. Its result is for runtime.LullServed.

@@ -74,7 +74,11 @@ func LullServe(req *Request) bool {
 	if runtime.LullIsRelayed(in) {
 		runtime.LullRelayedBy(in, req.RemoteAddr)
 	}
+	if runtime.LullMayBePicked(in) {
+		in = lullPick(in, req)
+	}
 	req.ctx = new(lullContext).serve(req.Context(), in)
+	runtime.LullKeepRequest(req)
 	if req.URL != nil {
 		runtime.LullName(req.Method, req.URL.Path)
 	}
@@ -85,6 +89,24 @@ func LullServe(req *Request) bool {
 	}
 	return true
 }
+
+func lullPick(in *runtime.LullInbound, req *Request) *runtime.LullInbound {
+	var picker runtime.LullPicker
+	if picker.Tests(in) {
+		picker.Header("host", req.Host)
+		for name, values := range req.Header {
+			for _, value := range values {
+				picker.Header(name, value)
+			}
+		}
+		if req.URL != nil {
+			picker.Query(req.URL.RawQuery)
+		}
+	}
+	return runtime.LullPick(in, &picker)
+}
+
+func lullComplain(code int, text string) { runtime.LullComplain(code, text) }
 
 // lullInboundOf returns the request that a server made req for, or nil.
 func lullInboundOf(req *Request) *runtime.LullInbound {

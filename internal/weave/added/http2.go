@@ -8,6 +8,8 @@ import "runtime"
 
 func lullReply() { runtime.LullReply() }
 
+func lullAnswer(code int) { runtime.LullAnswerHTTP(code, "") }
+
 // lullWriter is the call whose headers a connection is writing, if it sends a token.
 type lullWriter struct {
 	call    *runtime.LullCall

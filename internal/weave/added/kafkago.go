@@ -25,6 +25,7 @@ func (w *Writer) lullMark(ctx sync.LullContext, messages []Message) []Message {
 	token, marked := Header{Key: sync.LullField, Value: call.Text()}, append([]Message(nil), messages...)
 	for i := range marked {
 		if m := &marked[i]; int64(m.totalSize())+sync.LullKafkaRoom <= w.batchBytes() {
+			call.Log("produce", w.Topic+m.Topic, m.Value) // only one is set
 			m.Headers = append(m.Headers[:len(m.Headers):len(m.Headers)], token)
 		}
 	}
@@ -46,7 +47,8 @@ func (w *Writer) lullProduce(key topicPartition, batch *writeBatch) (*ProduceRes
 	response, err := w.client(w.writeTimeout()).Produce(ctx, &request)
 	var refusal Error
 	if response != nil && errors.As(response.Error, &refusal) && sync.LullIsTooLarge(int(refusal)) {
-		return w.produce(key, batch)
+		request.Records = &writerRecords{msgs: batch.msgs}
+		response, err = w.client(w.writeTimeout()).Produce(ctx, &request)
 	}
 	if w.RequiredAcks == RequireNone {
 		return nil, err

@@ -82,6 +82,7 @@ func (nc *Conn) lullMark(subject, reply string, header, data []byte) (string, []
 	if call.ID == 0 {
 		return reply, header
 	}
+	call.Log("publish", subject, data)
 	if reply == "" {
 		reply = InboxPrefix
 	}
@@ -119,6 +120,7 @@ func (nc *Conn) lullMarkHeader(subject, reply string, header, data []byte) []byt
 	if call.ID == 0 || at < 0 {
 		return header
 	}
+	call.Log("publish", subject, data)
 	nc.lull.add(subject, reply, header, data)
 	marked := append(append(make([]byte, 0, size), own[:at]...), lullLine...)
 	return append(append(marked, call.Text()...), own[at:]...)

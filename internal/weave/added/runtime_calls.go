@@ -28,6 +28,9 @@ func LullBegin(in *LullInbound) (outer LullCall) {
 	id := uint64(r.Index)<<LullSequenceBits | uint64(r.Sequence)
 	c := &r.Call
 	c.ID, c.Serving, c.Open, c.Step, c.Proven, c.Sends, c.Span = id, in, nil, lullStepOf(gp, in, proven), proven, false, 0
+	if lullCore.CallLog != 0 && outer.ID == 0 {
+		lullLogID(id)
+	}
 	return outer
 }
 
@@ -198,14 +201,20 @@ func LullText(call *LullCall, buf *[LullTextLen]byte) string {
 	var t LullToken
 	t.Caller.Incarnation, t.Caller.Call, t.Step = lullCore.Incarnation, call.ID, call.Step
 	if call.Proven {
-		if tag := call.Serving.Token.Tag; tag != 0 {
-			t.Tag = lullCore.TagKey.Mask(tag, t.Caller)
-		}
+		t.Tag = call.Serving.Token.Tag
 		// Other requests may come to use a stream, and only its sender would know.
 		// Above stands for a plain call, so it names nothing that came another way.
-		if in := call.Serving; !call.Sends && in.ID&(LullFlags&^LullTraced) == 0 {
+		if in := call.Serving; !call.Sends && in.ID&(LullFlags&^(LullTraced|LullPicked)) == 0 {
 			t.Above = in.Token.Caller
 		}
+		if call.Serving.ID&LullPicked != 0 {
+			t.Pack(lullPicksOf(call.Serving), lullCore.TagKey, call.ID&LullMessageBit != 0)
+		}
+		if t.Tag != 0 {
+			t.Tag = lullCore.TagKey.Mask(t.Tag, t.Caller)
+		}
+	} else if call.Serving == nil {
+		t.Followed = LullFromRoot
 	}
 	t.Encode(buf)
 	return unsafe.String(&buf[0], len(buf))

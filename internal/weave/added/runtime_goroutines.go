@@ -10,7 +10,10 @@ import (
 )
 
 // lullCore must stay statically initialised: lull reads it from the executable.
-var lullCore = LullCore{
+var lullCore = struct {
+	LullCore
+	Selectors LullSelectors
+}{LullCore: LullCore{
 	Magic:        [16]byte{'l', 'u', 'l', 'l', ' ', 'c', 'a', 'l', 'l', ' ', 'r', 'e', 'c', 'o', 'r', 'd'},
 	Version:      LullVersion,
 	StateOffset:  uint64(unsafe.Offsetof(g{}.lull)),
@@ -20,7 +23,7 @@ var lullCore = LullCore{
 	AllGCount:    &allglen,
 	Awaited:      &lullAwaited,
 	Marked:       &lullMarked,
-}
+}}
 
 var (
 	lullAwaited [LullMaxAwaited]LullLink

@@ -17,7 +17,7 @@ type LullMessages struct{}
 type LullContext = interface{ Value(key any) any }
 
 var (
-	// lullHasTags is set once a request has come with a tag.
+	// lullHasTags is set once a request has come with a tag, or has been picked.
 	lullHasTags    bool
 	lullOutboxLock mutex
 )
@@ -31,7 +31,7 @@ func (LullMessages) HasSent() bool { return lullCore.Outbox != nil }
 // Send notes that this goroutine sends a message. The call's ID is zero if no breakpoint could use that.
 func (m LullMessages) Send(ctx LullContext) LullCall {
 	call := m.note(ctx)
-	if call.Proven && call.Serving.Token.Tag != 0 && lullCore.Wanted&LullWantsOwner(call.Serving.Token.Tag) != 0 && lullMayCopy() {
+	if call.Proven && lullIsAwaited(call.Serving) && lullMayCopy() {
 		lullStepIn(call.ID)
 	}
 	return call
@@ -58,7 +58,7 @@ func (m LullMessages) note(ctx LullContext) (call LullCall) {
 	}
 	in, proven := lullClaim(gp, named)
 	step, wanted := lullStepOf(gp, in, proven), lullCore.Wanted
-	isPicked := proven && (in.Token.Tag != 0 || wanted&LullWantsTraced != 0 && in.ID&LullTraced != 0)
+	isPicked := proven && (lullIsChosen(in) || wanted&LullWantsTraced != 0 && in.ID&LullTraced != 0)
 	if step == 0 && wanted&LullWantsAll == 0 && !isPicked {
 		return call
 	}
@@ -155,6 +155,7 @@ var lullUnmarked LullMessage
 // Propose is Send for an entry of a replicated log. The message is nil if the call has no ID.
 func (m LullMessages) Propose(ctx LullContext) (LullCall, *LullMessage) {
 	call := m.note(ctx)
+	call.Log("propose", "an entry", nil)
 	return call, lullProposal(&call)
 }
 
@@ -168,6 +169,9 @@ func lullProposal(call *LullCall) *LullMessage {
 	if in := call.Serving; call.Proven {
 		if m.Request.Token.Tag = in.Token.Tag; in.ID&LullTraced != 0 {
 			m.Request.ID, m.Trace = m.Request.ID|LullTraced, (*LullTracedInbound)(unsafe.Pointer(in)).Trace
+		}
+		if in.ID&LullPicked != 0 {
+			m.Request.ID, m.Picks = m.Request.ID|LullPicked, *lullPicksOf(in)
 		}
 	}
 	return m
@@ -186,6 +190,7 @@ type LullReceipt struct {
 	token  LullToken
 	labels LullLabels
 	isRead bool
+	picker *LullPicker // nil unless there are headers and selectors
 }
 
 // Read takes one header, and reports whether it is a token, which the program must not see.
@@ -194,6 +199,13 @@ func (r *LullReceipt) Read(name string, value []byte) (isToken bool) {
 		return false
 	}
 	text := unsafe.String(unsafe.SliceData(value), len(value))
+	if lullCore.Selectors.Count != 0 && name != LullField {
+		if r.picker == nil {
+			r.picker = new(LullPicker)
+			r.picker.Selectors, r.isRead = &lullCore.Selectors, true
+		}
+		r.picker.Header(name, text)
+	}
 	switch name {
 	case LullField, LullHeader:
 		if isToken = r.token.DecodeShort(text); !isToken {
@@ -226,14 +238,18 @@ func (r *LullReceipt) Message(isRequest bool) *LullMessage {
 	if LullAccepted(); !r.isRead {
 		return &lullUnmarked
 	}
+	picks := r.picker.picksWith(&r.token)
 	r.token.Tag = r.labels.Tag(r.token.Tag)
 	isTraced := r.labels.Trace != LullTraceID{}
-	if r.token == (LullToken{}) && !isTraced {
+	if r.token == (LullToken{}) && !isTraced && picks == (LullPicks{}) {
 		return &lullUnmarked
 	}
-	m := &LullMessage{Request: LullInbound{Token: r.token}, Trace: r.labels.Trace}
+	m := &LullMessage{Request: LullInbound{Token: r.token}, Trace: r.labels.Trace, Picks: picks}
 	if !isRequest {
 		m.Request.ID = LullViaQueue.Flags()
+	}
+	if picks != (LullPicks{}) {
+		m.Request.ID |= LullPicked
 	}
 	if isTraced {
 		m.Request.ID |= LullTraced
@@ -259,7 +275,7 @@ func (m *LullMessage) Doubt() {
 // isAlike reports whether a request has the message's sender and labels.
 func (m *LullMessage) isAlike(in *LullInbound) bool {
 	return in.ID&LullTaken != 0 && in.Token.Caller == m.Request.Token.Caller && in.Token.Tag == m.Request.Token.Tag &&
-		(*LullTracedInbound)(unsafe.Pointer(in)).Trace == m.Trace
+		(*LullTracedInbound)(unsafe.Pointer(in)).Trace == m.Trace && *lullPicksOf(in) == m.Picks
 }
 
 func lullTake(m *LullMessage) {

@@ -74,8 +74,13 @@ func LullExpect(in *LullInbound) { getg().lull.Record.Heard = in }
 func LullLabel(in *LullInbound, labels *LullLabels) *LullInbound {
 	isTraced := labels.Trace != LullTraceID{}
 	isRelayed := isTraced && in.Token.Caller.Call == 0 && LullRead(&in.Token, labels.Token)
-	if in.Token.Tag = labels.Tag(in.Token.Tag); !isTraced {
-		return in
+	var picks LullPicks
+	if !in.Token.Enters() { // they may be where a header's tag is about to go
+		picks = in.Token.Unpack(lullCore.TagKey)
+	}
+	in.Token.Tag = labels.Tag(in.Token.Tag)
+	if !isTraced {
+		return lullWithPicks(in, picks)
 	}
 	if lullCore.Traces == 0 {
 		atomic.Store64(&lullCore.Traces, 1)
@@ -89,7 +94,7 @@ func LullLabel(in *LullInbound, labels *LullLabels) *LullInbound {
 	}
 	traced.Request.ID |= LullTraced
 	traced.Request.Token, traced.Trace = in.Token, labels.Trace
-	return &traced.Request
+	return lullWithPicks(&traced.Request, picks)
 }
 
 // LullIsRelayed reports whether a request's token came in a tracestate that something else passed on.
@@ -113,7 +118,13 @@ func LullNested(outer *LullInbound) *LullInbound {
 	}
 	in := new(LullInbound)
 	in.Token = outer.Token
-	return LullLabel(in, &labels)
+	in.Token.Followed = 0 // which would be taken for the wire's flags
+	in = LullLabel(in, &labels)
+	in.Token.Followed = outer.Token.Followed
+	if outer.ID&LullPicked != 0 {
+		return lullWithPicks(in, *lullPicksOf(outer))
+	}
+	return in
 }
 
 // LullHeard takes that request, which is nil if there was no token.
@@ -138,7 +149,8 @@ func lullHandle(gp *g, in *LullInbound) {
 	in.Seal = uintptr(unsafe.Pointer(in)) ^ LullSeal
 	in.ID = in.ID&LullFlags | (uint64(r.Index)+1)<<32 | uint64(r.Turn)
 	in.Handler = uintptr(unsafe.Pointer(gp))
-	if gp.lull.Serving, gp.lull.Tag = in, in.Token.Tag; in.Token.Tag != 0 && !lullHasTags {
+	gp.lull.Serving, gp.lull.Tag = in, in.Token.Tag
+	if lullIsChosen(in) && !lullHasTags {
 		lullHasTags = true
 	}
 	r.Handler, r.Spawned, r.Messages = true, false, 0

@@ -26,8 +26,18 @@ func (m *ProducerMessage) lullSentWith(context interface{}) {
 		ctx, _ := context.(sync.LullContext)
 		if call := sync.Lull.Send(ctx); call.ID != 0 {
 			m.lullToken = call.Text()
+			call.Log("produce", m.Topic, lullBytesOf(m.Value))
 		}
 	}
+}
+
+// lullBytesOf runs no encoder of the program's own.
+func lullBytesOf(value Encoder) []byte {
+	if text, ok := value.(StringEncoder); ok {
+		return []byte(text)
+	}
+	bytes, _ := value.(ByteEncoder)
+	return bytes
 }
 
 // lullMark adds the token if it fits. The message is the producer's until lullUnmark.

@@ -107,7 +107,7 @@ func (m *messageEditor) readsStore(stmt ast.Stmt, fresh []cell) (reads bool) {
 			reads = reads || m.Uses[node] != nil && m.stores.places[c] && !slices.Contains(fresh, c)
 		}
 		e, isExpr := node.(ast.Expr)
-		return !(isExpr && isMeasure(e)) && inHead(node, visit)
+		return (!isExpr || !isMeasure(e)) && inHead(node, visit)
 	}
 	ast.Inspect(stmt, visit)
 	return reads

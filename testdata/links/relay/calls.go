@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 
 	"github.com/gofiber/fiber/v2"
@@ -28,6 +29,7 @@ func withTrace(ctx context.Context, header func(string) string) context.Context 
 
 func inject(ctx context.Context, set func(name, value string)) {
 	t, _ := ctx.Value(trace{}).(trace)
+	set("inner", "yes")
 	if t.parent != "" {
 		set("traceparent", fmt.Sprintf("%s%016x-01", t.parent[:36], rand.Uint64()|1))
 	}
@@ -57,7 +59,8 @@ func startCalls() {
 	ways["h2"] = viaHTTP(&http.Client{Transport: &http.Transport{Protocols: &second}}, "http")
 	ways["node"], ways["proxy"] = viaOther("node"), viaOther("proxy")
 
-	ways["aside"] = aside
+	ways["answer"] = func(context.Context, string, string) error { return nil }
+	ways["aside"], ways["fail"], ways["ask"] = aside, fail, ask
 
 	server := grpc.NewServer()
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Relay", Methods: []grpc.MethodDesc{{MethodName: "Do", Handler: serveGRPC}}}, nil)
@@ -108,6 +111,23 @@ func viaOther(other string) way {
 // aside calls a server that calls nothing, and then makes the next hop itself.
 func aside(ctx context.Context, to, job string) error {
 	return errors.Join(get(ctx, http.DefaultClient, urlOf(addressOf(to, "http"), job)), forward(ctx, job))
+}
+
+func fail(_ context.Context, why, job string) error { return errors.New(why + " for " + job) }
+
+// ask makes a call of each kind that fails, and one of each that does not, and then makes the next hop itself.
+func ask(ctx context.Context, to, job string) error {
+	id, _, _ := strings.Cut(job, "/")
+	failures := 0
+	for _, kind := range []string{"http", "h2", "grpc", "fast"} {
+		for _, hop := range []string{"/fail:closed", "/answer:"} {
+			if ways[kind](ctx, to, id+hop) != nil {
+				failures++
+			}
+		}
+	}
+	_, _ = fmt.Fprint(io.Discard, failures)
+	return forward(ctx, job)
 }
 
 func get(ctx context.Context, client *http.Client, address string) error {

@@ -1,0 +1,94 @@
+//go:build ignore
+
+package grpc
+
+import (
+	"context"
+	"io"
+	"reflect"
+	"runtime"
+	"strconv"
+
+	"google.golang.org/grpc/status"
+)
+
+func lullLogInvoke(log lullLog, ctx context.Context, method string, request, reply interface{}, cc *ClientConn, opts []CallOption) error {
+	defer log.Leave()
+	log.Add(runtime.LullOperation, method)
+	log.AddBytes(runtime.LullRequest, lullPrint(nil, reflect.ValueOf(request), 0))
+	err := invoke(ctx, method, request, reply, cc, opts...)
+	if err == nil {
+		log.AddBytes(runtime.LullReplied, lullPrint(nil, reflect.ValueOf(reply), 0))
+	}
+	lullEndLog(log, err)
+	return err
+}
+
+func lullEndLog(log lullLog, err error) {
+	switch {
+	case log == 0:
+	case err == nil || err == io.EOF:
+		log.End("OK")
+	default:
+		failure := status.Convert(err)
+		log.End(failure.Code().String() + ": " + failure.Message())
+	}
+}
+
+// lullPrint appends a message's exported fields. Unlike its String method, it runs none of the program's code, and stops once the log is full.
+func lullPrint(to []byte, v reflect.Value, depth int) []byte {
+	const deepest = 32
+	hasRoom := func() bool { return len(to) <= runtime.LullExcerptLen }
+	comma := ""
+	switch kind := v.Kind(); {
+	case depth == deepest || !hasRoom():
+		return append(to, "…"...)
+	case kind == reflect.Ptr || kind == reflect.Interface:
+		return lullPrint(to, v.Elem(), depth+1)
+	case kind == reflect.String:
+		return strconv.AppendQuote(to, v.String()[:lullShorten(v.Len())])
+	case kind == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
+		return strconv.AppendQuote(to, string(v.Bytes()[:lullShorten(v.Len())]))
+	case kind == reflect.Slice || kind == reflect.Array:
+		to = append(to, '[')
+		for i := 0; i < v.Len() && hasRoom(); i++ {
+			to, comma = lullPrint(append(to, comma...), v.Index(i), depth+1), ", "
+		}
+		return append(to, ']')
+	case kind == reflect.Map:
+		to = append(to, '{')
+		for entry := v.MapRange(); hasRoom() && entry.Next(); comma = ", " {
+			to = lullPrint(append(to, comma...), entry.Key(), depth+1)
+			to = lullPrint(append(to, ": "...), entry.Value(), depth+1)
+		}
+		return append(to, '}')
+	case kind == reflect.Struct:
+		to = append(to, '{')
+		for i := 0; i < v.NumField() && hasRoom(); i++ {
+			field := v.Type().Field(i)
+			if field.PkgPath == "" {
+				to, comma = lullPrint(append(to, comma+field.Name+": "...), v.Field(i), depth+1), ", "
+			}
+		}
+		return append(to, '}')
+	case kind == reflect.Bool:
+		return strconv.AppendBool(to, v.Bool())
+	case v.CanInt():
+		return strconv.AppendInt(to, v.Int(), 10)
+	case v.CanUint():
+		return strconv.AppendUint(to, v.Uint(), 10)
+	case v.CanFloat():
+		return strconv.AppendFloat(to, v.Float(), 'g', -1, v.Type().Bits())
+	case kind == reflect.Invalid:
+		return append(to, "nil"...)
+	}
+	return append(to, v.Type().String()...)
+}
+
+// lullShorten cuts a length to just over what the log keeps.
+func lullShorten(size int) int {
+	if size > runtime.LullExcerptLen {
+		return runtime.LullExcerptLen
+	}
+	return size
+}
