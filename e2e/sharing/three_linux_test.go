@@ -123,3 +123,20 @@ func TestOnlyACoordinatorsTicketJoinsOne(t *testing.T) {
 		t.Errorf("the coordinators are %+v", got)
 	}
 }
+
+func TestASurvivorRestartsWhileTheThirdIsGone(t *testing.T) {
+	c := startThree(t)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	founder, other, gone := c.Coordinators[0], c.Coordinators[1], c.Coordinators[2]
+	rig.Check(t, gone.LoseDisk())
+	rig.Until(t, "the others no longer count it", func() bool { return !fileHas(home.Home(other.Home).KnownCoordinators(), gone.Address) })
+	<-c.send(0, "meanwhile", "")
+	awaitHits(c.Admin, 1)
+	rig.Check(t, founder.LoseDisk()) // its ticket names only itself, and nobody leads without it
+	rig.Check(t, founder.Restart())
+	c.awaitProcesses(2)
+	<-c.send(1, "restarted", "")
+	awaitHits(c.Admin, 2)
+	rig.Check(t, gone.Restart())
+	rig.Check(t, c.AwaitCoordinators(t.Context()))
+}
