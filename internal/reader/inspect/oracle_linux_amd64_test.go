@@ -138,6 +138,14 @@ func TestSetsAfterStoresMatchTheirRecord(t *testing.T) {
 	checkWritten(t, "forwarded", newScoreboard(t, map[string]float64{"debug-main: set": 0.01, "plain: set": 0.7}))
 }
 
+// In this program, the statement after an inlined call overwrites what that has stored.
+func TestTheStoreOfAnInlinedCallMatchesItsRecord(t *testing.T) {
+	t.Parallel()
+	const seed, functions = 200068, 4
+	program := truth.Generate(seed, functions)
+	checkBuilds(t, "default", program, must.Get(program.Record(t.TempDir())), newScoreboard(t, map[string]float64{"default: variables, callers": 0.01}), seed, 0)
+}
+
 // The newest compiler optimises most. Each of these programs once had a wrong answer from it.
 func TestThePlainBuildsOfTheNewestGoMatchTheirRecord(t *testing.T) {
 	t.Setenv("GOTOOLCHAIN", releases[len(releases)-1])

@@ -138,6 +138,16 @@ func (c *costs) ofCall(call *ast.CallExpr) int {
 	return realCall
 }
 
+// mayInline errs toward true for a function of another package.
+func (c *costs) mayInline(call *ast.CallExpr) bool {
+	callee := typeutil.StaticCallee(c.Info, call)
+	if callee == nil { // the compiler follows a literal to its call if one variable holds it
+		return is[*ast.Ident](call.Fun) && !c.Types[call.Fun].IsBuiltin() && isKnown(c.TypeOf(call.Fun))
+	}
+	fn, isOwn := c.declared[callee.Pos()]
+	return !isOwn || c.within(fn).ofFunction(fn.FuncDecl) <= inlineBudget
+}
+
 // realCall is the least cost of a call that probably leads to a frame.
 const realCall = 35
 

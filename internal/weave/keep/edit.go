@@ -46,6 +46,11 @@ func (e *editor) declaration(functions []*function, inMain bool) {
 
 func (e *editor) function(f *function) {
 	own := mention{f.node, f.around, f}
+	for _, call := range f.calls {
+		if e.Optimised && e.mayLoseAStore(call) {
+			f.stores = append(f.stores, call)
+		}
+	}
 	if len(f.variables)+len(f.captures)+len(f.stores) > 0 {
 		e.stamp(own)
 	}
@@ -73,6 +78,20 @@ func (e *editor) function(f *function) {
 			e.add(e.first, own, code)
 		}
 	}
+}
+
+// mayLoseAStore reports whether a statement's call may be inlined, and the next statement overwrite what that stores.
+func (e *editor) mayLoseAStore(call mention) bool {
+	var block []ast.Stmt
+	switch parent := call.parent().(type) {
+	case *ast.BlockStmt:
+		block = parent.List
+	case *ast.CaseClause:
+		block = parent.Body
+	}
+	statement := call.node.(*ast.ExprStmt)
+	isLast := slices.Index(block, ast.Stmt(statement)) == len(block)-1
+	return !isLast && e.mayInline(statement.X.(*ast.CallExpr))
 }
 
 // keepStores follows each assignment through a pointer with a barrier. The compiler would

@@ -16,7 +16,9 @@ type function struct {
 	// variables are its own, and captures those of outer functions that it or a literal in it uses.
 	variables, captures []*variable
 	// stores are its assignments to what is in no variable of its own.
-	stores             []mention
+	stores []mention
+	// calls are its statements that are only a call.
+	calls              []mention
 	arguments          []*types.Var // with those that have no name
 	returns            []*ast.ReturnStmt
 	hasDefer, hasLabel bool
@@ -102,6 +104,10 @@ func (s *surveyor) note(m mention) {
 		s.noteUse(node, m)
 	case *ast.AssignStmt:
 		s.noteTargets(m, node.Lhs...)
+	case *ast.ExprStmt:
+		if is[*ast.CallExpr](node.X) {
+			m.in.calls = append(m.in.calls, m.kept())
+		}
 	case *ast.IncDecStmt:
 		s.noteTargets(m, node.X)
 	case *ast.DeclStmt:
