@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/dap"
 	"lull.example/lull/internal/front/dlv"
+	"lull.example/lull/internal/front/mcp"
 	"lull.example/lull/internal/front/port"
 	"lull.example/lull/internal/front/prompt"
 	"lull.example/lull/internal/front/render"
@@ -21,7 +22,7 @@ import (
 )
 
 func frontEndCommands() []*cobra.Command {
-	return []*cobra.Command{debugCommand(), dapCommand(), dlvCommand()}
+	return []*cobra.Command{debugCommand(), dapCommand(), dlvCommand(), mcpCommand()}
 }
 
 func debugCommand() *cobra.Command {
@@ -101,6 +102,17 @@ func dlvCommand() *cobra.Command {
 		render.New(cmd.OutOrStdout(), false).Linef("API server listening at: %s", listener.Addr()) // Delve's wording
 		server.Serve(ctx, listener)
 		return nil
+	})
+	return cmd
+}
+
+func mcpCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "mcp", Short: "Serve a coding agent over the Model Context Protocol, on standard input and output", Args: takes(0, 0)}
+	allowHolds := cmd.Flags().Bool("allow-holds", false, "let the agent stop the whole fleet and step, and not only take snapshots")
+	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
+		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+		defer stop()
+		return mcp.Serve(ctx, mcp.Config{Connect: h.Client, Version: cmd.Root().Version, AllowHolds: *allowHolds}, os.Stdin, os.Stdout)
 	})
 	return cmd
 }
