@@ -48,7 +48,7 @@ func TestACodingAgentReadsASnapshotAndHoldsNobody(t *testing.T) {
 	a.use("set_breakpoint", object{"group": "pricing", "location": quoteLocation, "kind": "log"}, "failed: ", "a message")
 	a.use("set_breakpoint", object{"group": "pricing", "location": quoteLocation, "record": 5}, "failed: ", "record")
 	a.use("step", object{"kind": "next"}, "failed: ", "unknown tool")
-	a.use("set_breakpoint", object{"group": "pricing", "location": quoteLocation, "condition": "quantity == 6"}, "Breakpoint 1", "armed")
+	a.use("set_breakpoint", object{"group": "pricing", "location": quoteLocation, "query": "quantity=6"}, "Breakpoint 1", "armed")
 	equal(t, "the prices", s.order(5)()+" "+s.order(6)(), "36 43")
 	listed := a.use("wait_for_hit", object{"breakpoint": 1}, "snapshot")
 	hit := s.lastHit()
@@ -63,6 +63,7 @@ func TestACodingAgentReadsASnapshotAndHoldsNobody(t *testing.T) {
 	a.use("source", object{"hit": hit, "frame": caller}, "=>", "// CALL")
 	a.use("goroutines", object{"hit": hit, "process": "checkout-1"}, "main.checkout")
 	a.use("tree", object{"hit": hit}, "checkout-1", "pricing-1")
+	a.use("calls", object{"hit": hit}, "GET")
 
 	s.Do("break", "pricing", quoteLocation)
 	a.use("clear_breakpoint", object{"breakpoint": 2}, "failed: ", "you have not set")

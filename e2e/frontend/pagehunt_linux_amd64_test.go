@@ -163,7 +163,7 @@ func TestThePageKeepsTheUsersPlace(t *testing.T) {
 	d.fleet.Coordinator.Crash()
 	b.shows("header", "No answer")
 	rig.Check(t, d.fleet.Coordinator.Restart())
-	b.shows("header", "Running", "No pause outlasts its coordinator")
+	b.shows("header", "Running", " ended", "its coordinator") // in the page's words until the host has reported the stop that it kept
 	b.shows("#hit", "how it was last seen")
 	isInPlace(7)
 	equal(t, "the price", price(), "43")

@@ -124,6 +124,30 @@ func TestThePageRecoversFromAnOutage(t *testing.T) {
 	s.shows("#hit", "main.order")
 }
 
+func TestThePageSaysWhyAHoldEnded(t *testing.T) {
+	s := newStage(t)
+	s.open("")
+	become := func(state api.FleetState) {
+		mux := http.NewServeMux()
+		answer(mux, api.Watch, state)
+		s.trouble.Store(new(http.HandlerFunc(mux.ServeHTTP)))
+	}
+	held := api.FleetState{State: api.Paused, Holds: []api.Hold{{Owner: "dana"}}}
+	become(held)
+	s.shows("header", "held by dana")
+	s.trouble.Store(new(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })))
+	s.shows("header", "No answer")
+	s.trouble.Store(nil)
+	s.shows("header", "Running", "No pause outlasts its coordinator")
+
+	become(held)
+	s.shows("header", "held by dana")
+	become(api.FleetState{State: api.Running, Notice: "the hold ended: it expired"})
+	s.shows("header", "it expired")
+	become(api.FleetState{State: api.Paused}) // for a colleague's snapshot, which clears the notice
+	s.shows("header", "Paused", "it expired")
+}
+
 func TestThePageNamesASlowAnswerAsItWasAsked(t *testing.T) {
 	s := newStage(t)
 	typed := make(chan struct{})

@@ -112,6 +112,7 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 	background.Go(func() { c.keepHouse(running, c.tidyDisk) })
 	background.Go(func() { c.keepHouse(running, c.importer.Import) })
 	background.Go(func() { c.keepHouse(running, c.sources.Look) })
+	background.Go(func() { c.keepHouse(running, c.status.SampleClock) })
 	background.Go(func() { c.keepHouse(running, c.recovery.Import) })
 	background.Go(func() { c.keepHouse(running, c.recovery.KeepBlobs) })
 	background.Go(func() { c.pauses.GuardStops(ctx, db) })

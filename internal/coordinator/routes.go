@@ -41,6 +41,7 @@ func (c *coordinator) routes() http.Handler {
 	api.GetSnapshots.Handle(mux, limit, look, c.taking.GetSnapshots)
 	api.GetSteps.Handle(mux, limit, look, c.taking.GetSteps)
 	api.GetSymbols.Handle(mux, limit, c.atWork(look), c.stacks.GetSymbols)
+	api.GetClockHistory.Handle(mux, limit, look, c.status.GetClockHistory)
 	api.Locate.Handle(mux, limit, look, c.breakpoints.Locate)
 	api.GetTimeline.Handle(mux, limit, look, c.status.GetTimeline)
 	api.Diagnose.Handle(mux, limit, look, c.status.Diagnose)

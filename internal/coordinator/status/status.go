@@ -47,6 +47,7 @@ type Service struct {
 
 	warned  sync.Map // users who were told what will notice a pause
 	outside outsiders
+	history history
 }
 
 func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error) {

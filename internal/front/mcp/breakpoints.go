@@ -15,13 +15,16 @@ const usualWait, longestWait = 30, 600 // seconds
 
 type breakInput struct {
 	Group     string `json:"group" jsonschema:"a group that status lists, or * for each that has the location"`
-	Location  string `json:"location" jsonschema:"file.go:LINE, a function, or panic"`
+	Location  string `json:"location" jsonschema:"file.go:LINE, a function, panic, or error for wherever a handler answers with one"`
 	Kind      string `json:"kind,omitempty" jsonschema:"snapshot (the default) copies the request's processes whole; capture copies only its stack and variables; log lists a message; stop holds the whole fleet, if the user has allowed that"`
 	Message   string `json:"message,omitempty" jsonschema:"for the kind log: text with {expressions}"`
 	Condition string `json:"condition,omitempty" jsonschema:"a Go expression that must be true"`
 	Times     int    `json:"times,omitempty" jsonschema:"how many hits it lasts for; by default 1, or 100 for the kind log"`
 	Mine      bool   `json:"mine,omitempty" jsonschema:"fire only for requests sent with the user's Lull-Tag header"`
 	Trace     string `json:"trace,omitempty" jsonschema:"fire only for the request with this W3C trace id"`
+	Header    string `json:"header,omitempty" jsonschema:"fire only for requests that entered the fleet with this header, as NAME=VALUE"`
+	Query     string `json:"query,omitempty" jsonschema:"likewise, for a query parameter, as NAME=VALUE"`
+	Baggage   string `json:"baggage,omitempty" jsonschema:"likewise, for W3C baggage, as NAME=VALUE"`
 }
 
 type breakpointInput struct {
@@ -70,6 +73,7 @@ func (u use) writeState(state api.FleetState) {
 
 func (a *agent) setBreakpoint(u use, in breakInput) error {
 	spec := api.BreakpointSpec{Group: in.Group, Location: in.Location, Condition: in.Condition, Times: cmp.Or(in.Times, 1), Mine: in.Mine, Trace: in.Trace}
+	spec.Header, spec.Query, spec.Baggage = api.Pairs(in.Header), api.Pairs(in.Query), api.Pairs(in.Baggage)
 	if (in.Kind == "log") != (in.Message != "") {
 		return errors.New("the kind log and a message go together")
 	}

@@ -81,6 +81,9 @@ func (a *agent) addReadingTools() {
 	addTool(a, "tree", reads, "Show every call that a hit's request had in flight.", func(u use, in stackInput) error {
 		return show(u, api.GetTree, in.request(), u.out.Tree)
 	})
+	addTool(a, "calls", reads, "List a hit's calls, finished ones too, with replies. Its breakpoint must have had mine, header, query or baggage.", func(u use, in stackInput) error {
+		return show(u, api.GetCalls, in.request(), u.out.Calls)
+	})
 	addTool(a, "locals", reads, "Show a frame's arguments and local variables.", func(u use, in frameInput) error {
 		return show(u, api.GetLocals, api.LocalsRequest{Scope: in.scope()}, func(list api.VariableList) { u.out.Variables(list.Variables) })
 	})

@@ -6,7 +6,7 @@ interface Hit {
   id: string; breakpoint: number; process: string; group: string; host: string;
   file: string; line: number; function: string; owner: string;
   kind: "stop" | "capture" | "log" | "snapshot" | "step" | "undecided"; time: string; message?: string; inferred?: boolean; note?: string; warning?: string; trace?: string;
-  returned?: Variable[];
+  returned?: Variable[]; error?: string; passes?: number; until?: string;
 }
 interface FleetState {
   version: number; state: "running" | "paused"; stop: number;
@@ -15,12 +15,16 @@ interface FleetState {
 interface Clock { rate: number; lag_seconds: number; brake?: string; stops_off?: string; learning?: boolean; catching_up?: boolean; repaying?: boolean; lag_warning?: string }
 interface Host { name: string; address: string; silent?: boolean }
 interface Process { name: string; group: string; host: string; pid: number; build?: string; not_go?: boolean; may_exec?: boolean; note?: string; warning?: string }
-interface Status extends FleetState { clock: Clock; disk?: string; gap?: string; outside?: { name: string; reason: string }[]; hosts: Host[] | null; processes: Process[] | null }
+interface Status extends FleetState {
+  clock: Clock; disk?: string; gap?: string; costs?: Cost[]; crashed?: Crash[];
+  outside?: { name: string; reason: string }[]; hosts: Host[] | null; processes: Process[] | null;
+}
 interface HostStop { host: string; stop_ms: number; offset_ms: number }
 interface Breakpoint {
   id: number; group: string; location: string; file?: string; line?: number; owner: string;
   condition?: string; capture?: boolean; snapshot?: boolean; record?: number; log?: string; mine?: boolean; trace?: string; disabled?: boolean;
   armed: number; pending?: boolean; hits: number; skipped?: number; undecided?: number; faults?: { reason: string; passes: number }[];
+  header?: string; query?: string; baggage?: string;
   hit_condition?: string; unarmed?: { process: string; reason: string }[]; unreached?: string[]; warning?: string;
 }
 interface Variable {
@@ -32,11 +36,27 @@ interface Frame {
   address?: string; awaits?: { kind: string; address?: string; query?: string };
   process: string; group: string; host: string; function: string; file: string; line: number;
   name?: string; source_sum?: string; library?: boolean; hop: number; tie?: string; unproven?: boolean; forwarded?: boolean;
+  plumbing?: boolean; line_inferred?: boolean; may_be_fetched?: boolean;
 }
 interface Call { frames: Frame[] | null; title: number; on_path?: boolean; tie?: string; calls?: Call[] }
-interface Stack { hit?: Hit; frames: Frame[]; live: boolean; running?: boolean; snapshot?: boolean; lacks?: string[]; processes?: string[] }
+interface Stack { hit?: Hit; frames: Frame[]; live: boolean; running?: boolean; snapshot?: boolean; lacks?: string[]; processes?: string[]; opening?: number }
 interface Scope { hit: string; process?: string; goroutine?: number; frame?: number }
-interface GoroutineStack { state: string; frames: Frame[] | null; count: number; members: { process: string; ids: number[] }[] }
+interface GoroutineStack { state: string; frames: Frame[] | null; count: number; members: { process: string; ids: number[]; goroutines?: Goroutine[] }[] }
+interface Goroutine { id: number; waited_ms?: number; operation?: string }
+interface Crash { process: string; host: string; time: string; how: string }
+interface ClockSample { time: string; lag_seconds: number }
+interface Cost {
+  kind: "hold" | "copying" | "brake" | "waiting"; user?: string; breakpoint?: number; host?: string; reason?: string; lost_seconds: number; share: number; now?: boolean;
+}
+interface InFlight {
+  id: string; age_ms: number; operation: string; tag?: string; through: string[];
+  process: string; group: string; state: string; function: string; file: string; line: number; unproven?: boolean; waits_for?: string;
+}
+interface RequestList { requests: InFlight[] | null; cycles?: string[][]; unlisted?: { host: string; process?: string; why: string }[] }
+interface LoggedCall {
+  operation: string; process: string; group: string; depth: number; start_ms: number; duration_ms: number;
+  finished: boolean; status: string; request?: string; reply?: string; leads_to_hit?: boolean;
+}
 interface Cursor { index: number; hit: string }
 interface HitFilter { breakpoint?: number; owner?: string; group?: string; process?: string; trace?: string; kind?: string; before?: number }
 interface HitList { hits: Hit[] | null; next: Cursor; indexes?: number[]; older?: number; restarted?: boolean; incomplete?: string; notes?: string[] }
@@ -53,6 +73,9 @@ interface Methods {
   breakpoints: [object, { breakpoints: Breakpoint[] }];
   lead: [null, { addresses: string[] | null }];
   break: [BreakpointSpec, Breakpoint];
+  "clock-history": [object, { samples: ClockSample[] | null }];
+  requests: [{ older_ms: number; group: string; mine: boolean }, RequestList];
+  calls: [Scope, { calls: LoggedCall[]; notes?: string[] }];
   clear: [{ id: number }, object];
   hits: [HitFilter & { back: true; after?: Cursor; latest: number; undecided: boolean }, HitList];
   stack: [Scope, Stack];

@@ -36,6 +36,9 @@ function secretOf(ticket) {
   }
 }
 
+/** The status of a call that the fleet is not in the state for. */
+export const conflict = 409;
+
 /** A CallError has the HTTP status of the answer, or 0 if there was none. */
 class CallError extends Error {
   /** @param {string} message @param {number} status */
@@ -49,7 +52,7 @@ class CallError extends Error {
  * Reports whether asking again may help: there was no answer, the fleet was in another state, or a part of it was unavailable.
  * @param {unknown} error
  */
-export const isPassing = (error) => error instanceof CallError && [0, 409, 421, 502, 503, 504].includes(error.status);
+export const isPassing = (error) => error instanceof CallError && [0, conflict, 421, 502, 503, 504].includes(error.status);
 
 let clockOffsetMs = 0;
 

@@ -10,6 +10,9 @@ import { failure, kindMark, note, row, show, steady, table } from "./widgets.js"
 
 const everyMs = 2000;
 
+/** What a breakpoint can pick requests by. */
+export const picks = /** @type {const} */ (["header", "query", "baggage"]);
+
 /** @type {unknown} */
 let problem; // with the last attempt to clear one
 let cleared = 0;
@@ -18,6 +21,9 @@ export const readBreakpoints = () => ask("breakpoints", "breakpoints", {}, every
 
 /** @param {Breakpoint} b */
 export const kindOf = (b) => (b.capture ? "capture" : b.log ? "log" : b.snapshot || b.record ? "snapshot" : "stop");
+
+/** @param {Breakpoint} b */
+export const placeOf = (b) => (b.file && b.location !== "error" ? position(b) : b.location);
 
 /** @param {number} id */
 async function clear(id) {
@@ -34,16 +40,17 @@ export function warningsOf({ unarmed = [], unreached, warning, faults = [] }) {
       `not armed in ${members.slice(0, named).map(({ process }) => process).join(", ")}${members.length > named ? ` and ${members.length - named} more` : ""}: ${reason}`),
     unreached && `${count(unreached.length, "host")} may not have it yet`,
     warning,
-    ...faults.map((fault) => `not evaluated ${fault.passes}×: ${fault.reason}`),
+    ...faults.map((fault) => `${count(fault.passes, "pass")} in doubt: ${fault.reason}`),
   ].map((text) => text && el("span", "aside warning", text));
 }
 
 /** @param {Breakpoint} b */
 function where(b) {
-  const text = b.file ? position({ file: b.file, line: b.line ?? 0 }) : b.location;
+  const text = placeOf(b);
   return [
-    b.file && b.group !== "*" ? el("a", { href: link("code", b.group, { file: b.file, line: b.line }) }, text) : text,
+    b.file && b.location !== "error" && b.group !== "*" ? el("a", { href: link("code", b.group, { file: b.file, line: b.line }) }, text) : text,
     [b.condition && `if ${b.condition}`, b.hit_condition && `hit count ${b.hit_condition}`, b.log].map((option) => option && el("code", "aside", option)),
+    picks.map((pick) => b[pick] && el("code", "aside", `${pick} ${b[pick]}`)),
     warningsOf(b),
     b.mine && el("span", "aside", "its owner's requests only"),
     b.trace && el("span", "aside", `trace ${b.trace} only`),

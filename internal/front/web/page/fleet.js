@@ -3,12 +3,13 @@
 
 import { address, here, link } from "./address.js";
 import { el } from "./dom.js";
-import { byName, count, duration, matches } from "./text.js";
+import { byName, clockTime, count, duration, matches } from "./text.js";
 import { filterBox, note, panel, row, table } from "./widgets.js";
 
 /** Past this many hosts, each is a square and not a name. */
 const namedHosts = 60;
 const listedProcesses = 300;
+const listedCrashes = 3;
 
 /** @typedef {{name: string, members: Process[], look: string, remark: string}} Tile */
 
@@ -73,12 +74,13 @@ export function hostsPanel({ processes, hosts, state, clock }) {
 const figure = (value, label) => el("div", "figure", el("b", "", value), el("span", "faint", label));
 
 /** @param {Status} status */
-export const summary = ({ processes, hosts, clock, state, outside, disk, gap }) => el("div", { id: "summary" },
+export const summary = ({ processes, hosts, clock, state, outside, disk, gap, crashed = [] }) => el("div", { id: "summary" },
   figure((processes?.length ?? 0).toLocaleString("en"), "processes"),
   figure(new Set(processes?.map(({ group }) => group)).size.toLocaleString("en"), "groups"),
   figure((hosts?.length ?? 0).toLocaleString("en"), "hosts"),
   !clock.learning && figure(duration(clock.lag_seconds), clock.catching_up || clock.repaying ? "behind real time, catching up" : "behind real time"),
   state === "running" && !clock.learning && figure(`${Number(clock.rate.toPrecision(3))}×`, "clock rate"),
   [clock.lag_warning, disk && `the coordinator ${disk}`, gap].map((text) => text && el("p", "warning", `Note: ${text}.`)),
+  crashed.slice(0, listedCrashes).map(({ process, host, how, time }) => el("p", "warning", `${process} on ${host} ${how}, at ${clockTime(time)}.`)),
   clock.stops_off && el("p", "warning", `Stops are off: ${clock.stops_off}`),
   outside && el("p", "warning", `Outside the fleet: ${outside.slice(0, 8).map(({ name }) => name).join(", ")}. \`lull status\` lists them all, and says why.`));

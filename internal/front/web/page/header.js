@@ -5,7 +5,7 @@ import { el } from "./dom.js";
 import { leave, session } from "./session.js";
 import { count, duration, position, sentence } from "./text.js";
 
-const tabs = [["", "Fleet"], ["code", "Code"], ["hits", "Hits"]];
+const tabs = [["", "Fleet"], ["code", "Code"], ["hits", "Hits"], ["requests", "Requests"]];
 
 /** Each tab leads back to where the user left it. */
 const lastAddresses = new Map(tabs.map(([view]) => [view, `#/${view}`]));

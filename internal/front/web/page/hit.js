@@ -2,7 +2,7 @@
 
 import { address, here, link, numberIn } from "./address.js";
 import { call } from "./api.js";
-import { callTree } from "./calls.js";
+import { callTimeline, callTree } from "./calls.js";
 import { el } from "./dom.js";
 import { globalsTab, goroutinesTab } from "./processes.js";
 import { ask, askAt, read } from "./readings.js";
@@ -11,7 +11,7 @@ import { sourceFile } from "./source.js";
 import { sameFrame, stackList } from "./stack.js";
 import { clockTime, gapText, position, shortFunction } from "./text.js";
 import { expressions, locals } from "./variables.js";
-import { failure, kindMark, note, panel, show } from "./widgets.js";
+import { failure, inferredMark, kindMark, note, panel, show } from "./widgets.js";
 
 /** @typedef {Stack & {id: string, moment: string}} Shown a stack, the hit that it is of, and the moment at which a live one was read */
 
@@ -23,6 +23,13 @@ let record = { name: "", steps: /** @type {Hit[]} */ ([]) };
 
 /** The frame that was last drawn. */
 let picked = { slot: "", frames: /** @type {Frame[]} */ ([]), index: 0 };
+
+/** @param {Context} context */
+const callsTab = (context) => panel("Calls of this request", el("span", "faint", "kept if the breakpoint picks its requests"),
+  show(askAt({ ...context, scope: { hit: context.scope.hit } }, "calls", "calls", {}), callTimeline));
+
+/** @type {Map<string, (context: Context, processes: string[]) => Content>} */
+const otherTabs = new Map(Object.entries({ calls: callsTab, goroutines: goroutinesTab, globals: globalsTab }));
 
 /** Shows wherever the fleet is stopped, through each step and each later stop. */
 export function stopView() {
@@ -67,16 +74,16 @@ function draw(name, id, isGone) {
   const names = stack.processes ?? [...new Set(stack.frames.filter((frame) => !frame.gap).map((frame) => frame.process))];
   /** @type {Context} */
   const context = { slot: name, moment: stack.moment, scope: { hit: stack.id, process: process ?? stack.hit?.process ?? names[0] } };
-  const body = () => (tab === "goroutines" ? goroutinesTab(context, names) : tab === "globals" ? globalsTab(context, names)
-    : show({ ...reading, error: goroutine ? reading.error : undefined }, (shown) => request(`${name} ${JSON.stringify(start)}`, shown, start)));
+  const body = otherTabs.get(tab)?.(context, names) ??
+    show({ ...reading, error: goroutine ? reading.error : undefined }, (shown) => request(`${name} ${JSON.stringify(start)}`, shown, start));
   return el("div", { id: "hit" },
     stack.hit && heading(stack.hit, isOld && stack.live ? "This is how it was last seen." : situation(stack, name)),
     own.error && failure(own.error),
     stack.lacks?.map((lack) => el("p", "warning", `Note: ${lack}.`)),
     el("div", "tabs",
-      (stack.live || stack.snapshot) && tabs(tab, goroutine ? `Goroutine ${goroutine} of ${process}` : ""),
+      tabs(tab, goroutine ? `Goroutine ${goroutine} of ${process}` : "", stack.live || Boolean(stack.snapshot)),
       stack.snapshot && name !== "stop" && stepLinks(id)),
-    el("div", { className: "reading", ariaBusy: String(isGone) }, body()));
+    el("div", { className: "reading", ariaBusy: String(isGone) }, body));
 }
 
 /** @param {Shown} stack @param {string} name */
@@ -100,14 +107,19 @@ const heading = (hit, state) => el("div", "heading",
     ` ${hit.owner}, at ${clockTime(hit.time)}`,
     hit.trace && [", in trace ", el("a", { href: link("hits", "", { trace: hit.trace }), title: hit.trace }, hit.trace.slice(0, 8))], ". ", state,
     [hit.warning, hit.note].map((text) => text && el("span", "warning", ` ${text}`))),
-  hit.message && el("p", "", el("code", "", hit.message)));
+  [hit.message, hit.error].map((text) => text && el("p", "", el("code", "", text))));
 
-/** @param {string} current @param {string} goroutine names the one whose stack is open, if that is not the hit's */
-function tabs(current, goroutine) {
+/**
+ * @param {string} current
+ * @param {string} goroutine names the one whose stack is open, if that is not the hit's
+ * @param {boolean} hasProcesses says that whole processes can be read, which a capture lacks
+ */
+function tabs(current, goroutine, hasProcesses) {
   /** @param {string} tab @param {string} text */
   const tabLink = (tab, text) =>
     el("a", { href: here({ tab, goroutine: "", ...(goroutine && { frame: "" }) }), ariaCurrent: tab === current && !goroutine ? "page" : null }, text);
-  return el("nav", { ariaLabel: "Parts of the hit" }, tabLink("", "Request"), tabLink("goroutines", "Goroutines"), tabLink("globals", "Globals"),
+  return el("nav", { ariaLabel: "Parts of the hit" }, tabLink("", "Stack"), tabLink("calls", "Calls"),
+    hasProcesses && [tabLink("goroutines", "Goroutines"), tabLink("globals", "Globals")],
     goroutine && el("a", { href: location.hash, ariaCurrent: "page" }, goroutine));
 }
 
@@ -122,16 +134,15 @@ function stepLinks(id) {
 }
 
 /**
- * Returns the frame that the address names, or else the hit's, or else the innermost of the program's own.
+ * Returns the frame that the address names, or else the stack's opening one.
  * If a step has moved the named frame, the address follows it.
  * @param {string} slot
  * @param {Stack} stack
  */
-function pickedFrame(slot, { frames, hit }) {
+function pickedFrame(slot, { frames, opening = 0 }) {
   if (!address().query.frame) {
-    const innermost = frames.findIndex(({ gap, library, hop, file }) => !gap && hop === 0 && (!library || file === hit?.file));
     picked = { slot, frames, index: 0 };
-    return Math.max(0, innermost);
+    return opening;
   }
   const named = numberIn("frame");
   const index = picked.slot === slot && picked.index === named && picked.frames !== frames ? sameFrame(picked.frames, named, frames) : named;
@@ -161,7 +172,7 @@ function request(slot, stack, start) {
 function framePanels(frame, context, returned = []) {
   const { process, group, file, line, source_sum: sum } = frame;
   return [
-    panel(`${position(frame)} in ${process}`, el("a", { href: link("code", group, { file, line }) }, "Open in Code"),
+    panel([`${position(frame)} in ${process}`, frame.line_inferred && inferredMark("line inferred")], el("a", { href: link("code", group, { file, line }) }, "Open in Code"),
       sourceFile(sum ?? process, { hit: context.scope.hit, process, file, sum },
         { line, hint: "Set a breakpoint here", pick: (n) => location.assign(link("code", group, { file, line: n, set: 1 })) })),
     panel("Variables", null, el("div", { id: "variables" }, locals(context, frame.function, returned), expressions(context))),

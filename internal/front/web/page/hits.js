@@ -5,7 +5,7 @@ import { call } from "./api.js";
 import { el } from "./dom.js";
 import { read } from "./readings.js";
 import { session } from "./session.js";
-import { clockTime, position } from "./text.js";
+import { clockTime, count, position } from "./text.js";
 import { form, inferredMark, kindMark, note, panel, row, show, steady, table } from "./widgets.js";
 
 const pageSize = 50;
@@ -67,6 +67,8 @@ const place = (hit) => (hit.kind === "log" ? position(hit) : el("a", { href: lin
 /** @param {Hit} hit */
 const remarks = (hit) => [
   hit.message && el("code", "aside", hit.message, hit.inferred && inferredMark()),
+  hit.error && el("code", "aside", hit.error),
+  (hit.passes ?? 0) > 1 && el("span", "aside warning", `${count(hit.passes ?? 0, "pass")} up to ${clockTime(hit.until ?? hit.time)}:`),
   [hit.note, hit.warning].map((text) => text && el("span", "aside warning", text)),
 ];
 

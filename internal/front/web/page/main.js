@@ -9,11 +9,12 @@ import { hitView, stopView } from "./hit.js";
 import { hitsView } from "./hits.js";
 import { overview } from "./overview.js";
 import { drawWith, redraw } from "./readings.js";
+import { requestsView } from "./requests.js";
 import { beginSession, endSession, session } from "./session.js";
 import { failure, form, note } from "./widgets.js";
 
 /** @type {Map<string, (subject: string) => Content>} */
-const views = new Map(Object.entries({ "": overview, code: codeView, hits: hitsView, hit: hitView, stop: stopView }));
+const views = new Map(Object.entries({ "": overview, code: codeView, hits: hitsView, requests: requestsView, hit: hitView, stop: stopView }));
 
 function login() {
   /** @param {Record<string, string>} fields @param {HTMLFormElement} element */

@@ -1,6 +1,7 @@
 // The fleet at a glance: its hits and breakpoints, beside its groups and hosts.
 
 import { breakpointList } from "./breakpoints.js";
+import { clockPlots, costTable } from "./clock.js";
 import { el } from "./dom.js";
 import { groupsPanel, hostsPanel, summary } from "./fleet.js";
 import { hitList } from "./hits.js";
@@ -20,5 +21,9 @@ export function overview() {
         panel("Newest hits", [hits.remark, el("a", { href: "#/hits" }, "Search all")], hits.list),
         panel("Breakpoints", el("a", { href: "#/code" }, "Set one"), breakpointList(() => true)),
         panel("How each host stopped in the latest pause", null, show(ask("stops", "timeline", {}, everyMs), ({ hosts }) => hostStops(hosts ?? [])))),
-      el("div", "", status.data && [groupsPanel(status.data), hostsPanel(status.data)])));
+      el("div", "", status.data && [
+        groupsPanel(status.data),
+        panel("The fleet's clock", null, show(ask("clock", "clock-history", {}, everyMs), clockPlots), costTable(status.data.costs ?? [])),
+        hostsPanel(status.data),
+      ])));
 }

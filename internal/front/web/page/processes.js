@@ -3,7 +3,7 @@
 import { here } from "./address.js";
 import { el } from "./dom.js";
 import { askAt, redraw } from "./readings.js";
-import { byName, count, functionOf, matches, position, shortFunction } from "./text.js";
+import { byName, count, duration, functionOf, isOwn, matches, position, shortFunction } from "./text.js";
 import { expressions, valueOf } from "./variables.js";
 import { filterBox, note, panel, show } from "./widgets.js";
 
@@ -28,7 +28,7 @@ export function goroutinesTab(context, names) {
   const list = show(askAt(inProcess(context), "goroutines", "goroutines", {}), ({ stacks, errors }) => {
     const found = (stacks ?? []).filter(({ state, frames }) => matches(`${state} ${frames?.map((f) => `${f.function} ${f.file}:${f.line}`)}`, filters.goroutines.text));
     /** @param {GoroutineStack} stack */
-    const isLibraries = (stack) => Number(!stack.frames?.some((frame) => !frame.library));
+    const isLibraries = (stack) => Number(!stack.frames?.some(isOwn));
     return [
       errors?.map((error) => el("p", "warning", error)),
       note(`${count(found.reduce((sum, stack) => sum + stack.count, 0), "goroutine")} with ${count(found.length, "stack")}. Pick a number to read its frames and its callers.`),
@@ -40,16 +40,20 @@ export function goroutinesTab(context, names) {
 }
 
 /** @param {GoroutineStack} stack */
-function goroutineStack({ state, frames, count: total, members: [{ process, ids }] }) {
+function goroutineStack({ state, frames, count: total, members: [{ process, ids, goroutines = [] }] }) {
+  const waitedMs = Math.max(0, ...goroutines.map((g) => g.waited_ms ?? 0));
   const calls = frames?.filter((frame) => !frame.gap) ?? [];
-  const title = calls.find((frame) => !frame.library) ?? calls.findLast((frame) => frame.function !== "runtime.goexit");
+  const title = calls.find(isOwn) ?? calls.findLast((frame) => frame.function !== "runtime.goexit");
   /** @param {Frame} frame */
   const call = (frame) => [el("code", "", functionOf(frame)), " ", el("span", "faint", position(frame))];
   return el("div", { key: `${process} ${ids[0]}`, className: "goroutine" },
     el("details", "",
-      el("summary", "", el("b", "", `${total.toLocaleString("en")} × `), title && call(title), " ", el("span", "kind log", state)),
+      el("summary", "", el("b", "", `${total.toLocaleString("en")} × `), title && call(title), " ", el("span", "kind log", state),
+        waitedMs >= 1000 && el("span", "faint", ` for ${total > 1 ? "up to " : ""}${duration(waitedMs / 1000)}`)),
       calls.map((frame) => el("div", frame.library ? "call faint" : "call", call(frame)))),
-    el("div", "ids", ids.slice(0, listedIDs).map((id) => el("a", { href: here({ tab: "", frame: "", process, goroutine: id }), ariaLabel: `Goroutine ${id}` }, String(id))),
+    el("div", "ids", ids.slice(0, listedIDs).map((id) => el("a", {
+      href: here({ tab: "", frame: "", process, goroutine: id }), ariaLabel: `Goroutine ${id}`, title: goroutines.find((g) => g.id === id)?.operation ?? "",
+    }, String(id))),
       total > listedIDs && el("span", "faint", `and ${total - listedIDs} more`)));
 }
 

@@ -1,11 +1,13 @@
 // What views read from the coordinator. A view asks for all that it needs each time it is drawn, and gets what has come so far.
 // A reading has a slot, which names its place on the page. It ends with the first drawing that does not ask for it.
 
-import { call, isPassing } from "./api.js";
+import { call, conflict, isPassing } from "./api.js";
 
 const retryMs = 1000;
+/** A read counts as its user being at work, which keeps their hold from yielding, so a refusal is not asked about for ever. */
+const mostConflicts = 3;
 
-/** @typedef {Reading<any> & {question: string, isDue: boolean, isUsed: boolean, isBusy: boolean, ending: AbortController}} Slot */
+/** @typedef {Reading<any> & {question: string, isDue: boolean, isUsed: boolean, isBusy: boolean, conflicts: number, ending: AbortController}} Slot */
 
 /** @type {Map<string, Slot>} */
 const slots = new Map();
@@ -61,7 +63,7 @@ export function refresh(name) {
  * @returns {Reading<Data>}
  */
 export function read(name, question, load, { againMs, isOutdated } = {}) {
-  const slot = slots.get(name) ?? { question: "", isStale: false, isDue: false, isUsed: true, isBusy: false, ending: new AbortController() };
+  const slot = slots.get(name) ?? { question: "", isStale: false, isDue: false, isUsed: true, isBusy: false, conflicts: 0, ending: new AbortController() };
   slots.set(name, slot);
   slot.isUsed = true;
   const text = JSON.stringify([question]);
@@ -85,7 +87,10 @@ export function read(name, question, load, { againMs, isOutdated } = {}) {
   };
   load(signal, slot.data).then(
     (data) => settle({ data, error: undefined, isStale: false }, againMs?.(data)),
-    (error) => settle({ error, isStale: true }, isPassing(error) ? retryMs : undefined));
+    (error) => {
+      slot.conflicts = error.status === conflict && !hasChanged ? slot.conflicts + 1 : 0;
+      settle({ error, isStale: true }, isPassing(error) && slot.conflicts < mostConflicts ? retryMs : undefined);
+    });
   return slot;
 }
 

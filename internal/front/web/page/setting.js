@@ -2,22 +2,23 @@
 
 import { link } from "./address.js";
 import { call } from "./api.js";
-import { kindOf, readBreakpoints, warningsOf } from "./breakpoints.js";
+import { kindOf, picks, placeOf, readBreakpoints, warningsOf } from "./breakpoints.js";
 import { el } from "./dom.js";
 import { readHits } from "./hits.js";
 import { redraw, refresh } from "./readings.js";
 import { hasRole, session } from "./session.js";
-import { clockTime, count, position } from "./text.js";
+import { clockTime, count } from "./text.js";
 import { failure, form, kindMark, note } from "./widgets.js";
 
 const kinds = [
-  { name: "snapshot", role: "snapshot", times: "1", about: "Copies each of the request's processes whole, in a pause of milliseconds." },
+  { name: "snapshot", role: "snapshot", times: "1", about: "Copies each of the request's processes whole, and lets the request go on." },
   { name: "capture", role: "snapshot", times: "10", about: "Copies the request's stack and its variables, with no pause." },
   { name: "logpoint", role: "snapshot", times: "", about: "Lists a message each time, with no pause." },
   { name: "record", role: "debug", times: "1", about: "Takes a snapshot at each of the next steps. The fleet is paused until the last." },
 ];
 
 let kind = kinds[0];
+let requests = ""; // all, "mine", or one of the picks
 let isSending = false;
 /** @type {{place: string, error: unknown} | undefined} */
 let refusal;
@@ -31,14 +32,14 @@ let latest;
  */
 export function breakpointForm(group, place, close) {
   /** @param {Record<string, string>} fields */
-  async function submit({ location = place, condition, log, steps, times, mine }) {
+  async function submit({ location = place, condition, log, steps, times, pair }) {
     if (isSending) {
       return;
     }
     [isSending, refusal] = [true, undefined];
     try {
       const breakpoint = await call("break", {
-        group, location, condition, log, times: Number(times), record: Number(steps ?? 0), mine: Boolean(mine),
+        group, location, condition, log, times: Number(times), record: Number(steps ?? 0), mine: requests === "mine", ...(pair && { [requests]: pair }),
         snapshot: kind.name === "snapshot", capture: kind.name === "capture",
       });
       latest = { breakpoint, wasListed: false };
@@ -67,16 +68,24 @@ export function breakpointForm(group, place, close) {
   return form({ id: "setting", onkeydown, effect: { on: place, run: enter } }, submit, hasRole("snapshot") ? [
     el("div", "row", el("div", { className: "choices", role: "radiogroup", ariaLabel: "Kind" }, kinds.map(choice)), el("span", "faint", kind.about)),
     el("div", "fields",
-      !place && field("Where", { name: "location", required: true, placeholder: "a function, file.go:42, or panic" }),
+      !place && field("Where", { name: "location", required: true, placeholder: "a function, file.go:42, error or panic" }),
       kind.name === "logpoint" && field("Message", { name: "log", required: true, placeholder: "text with {expressions}" }),
       field("Only if", { name: "condition", placeholder: "a Go expression (optional)" }),
       kind.name === "record" && field("Steps", { name: "steps", type: "number", min: "1", max: "1000", required: true, value: "10" }),
       field("Hits", { name: "times", type: "number", min: "1", value: kind.times, placeholder: kind.times === "1" ? "1" : "all" })),
-    el("div", "row",
-      el("button", { className: "primary", ariaDisabled: String(isSending) }, isSending ? "Arming…" : `Set ${kind.name}`), cancel,
-      el("label", "", el("input", { type: "checkbox", name: "mine" }), " only requests with ", el("code", "", `Lull-Tag: ${session.user?.name}`))),
+    el("div", "fields",
+      el("label", "field", "Requests", el("select", { name: "requests", value: requests, onchange: pickRequests },
+        el("option", { value: "" }, "all"), el("option", { value: "mine" }, `mine, with Lull-Tag: ${session.user?.name}`), picks.map((value) => el("option", { value }, `by ${value}`)))),
+      requests !== "" && requests !== "mine" && field("As it entered the fleet", { name: "pair", required: true, pattern: "[^=]+=.*", placeholder: "NAME=VALUE" }),
+      el("div", "row", el("button", { className: "primary", ariaDisabled: String(isSending) }, isSending ? "Arming…" : `Set ${kind.name}`), cancel)),
     refusal?.place === place && failure(refusal.error),
   ] : el("div", "row", el("span", "warning", `Your role is ${session.user?.role}. Ask an administrator for the role snapshot, which may set breakpoints.`), cancel));
+}
+
+/** @param {Event} event */
+function pickRequests(event) {
+  requests = /** @type {HTMLSelectElement} */ (event.target).value;
+  redraw();
 }
 
 /** @param {string} label @param {Properties<HTMLInputElement>} properties */
@@ -96,13 +105,13 @@ export function outcome(group) {
     return note("Click a line to set a snapshot, a capture or a logpoint on it.");
   }
   const { breakpoint } = latest;
-  const { id, file, line = 0, armed } = breakpoint;
+  const { id, armed } = breakpoint;
   const hit = readHits({ breakpoint: id }, 1).data?.rows[0];
   const isListed = Boolean(readBreakpoints().data?.breakpoints.some((b) => b.id === id));
   latest.wasListed ||= isListed;
   const state = hit ? `${hit.kind === "undecided" ? "may have been" : "was"} hit at ${clockTime(hit.time)}. `
     : latest.wasListed && !isListed ? "has ended." : `waits in ${count(armed, "process")}.`;
-  return el("p", "", kindMark(kindOf(breakpoint)), ` Breakpoint ${id} at ${file ? position({ file, line }) : breakpoint.location} ${state}`,
+  return el("p", "", kindMark(kindOf(breakpoint)), ` Breakpoint ${id} at ${placeOf(breakpoint)} ${state}`,
     hit && el("a", { className: "button primary small", href: hit.kind === "log" ? link("hits", "", { breakpoint: id }) : link("hit", hit.id) },
       hit.kind === "log" ? "List the messages" : "Open the hit"),
     warningsOf(breakpoint));

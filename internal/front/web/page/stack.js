@@ -1,8 +1,8 @@
 // A stack across services, with a heading at each hop, and library frames folded.
 
 import { el } from "./dom.js";
-import { count, functionOf, gapText, position } from "./text.js";
-import { reveal } from "./widgets.js";
+import { count, functionOf, gapText, isOwn, position } from "./text.js";
+import { inferredMark, reveal } from "./widgets.js";
 
 /**
  * Returns the index in a new stack of the frame that was picked in an old one, or 0 if that call has returned.
@@ -36,7 +36,7 @@ export function stackList(frames, picked, pick) {
   const choice = (index, frame = frames[index]) =>
     el("label", { key: frames.length - index, className: "frame", title: `${frame.function}\n${frame.file}:${frame.line}` },
       el("input", { type: "radio", name: "frame", value: String(index), checked: index === picked, onclick: () => pick(index) }),
-      el("span", "number", String(index)), el("code", "name", functionOf(frame)), el("span", "faint", position(frame)));
+      el("span", "number", String(index)), el("code", "name", functionOf(frame)), el("span", "faint", position(frame), frame.line_inferred && inferredMark("line inferred")));
   frames.forEach((frame, index) => {
     const before = frames[index - 1];
     if (frame.gap) {
@@ -47,7 +47,7 @@ export function stackList(frames, picked, pick) {
       parts.push(hopHeading(frame, !before));
     }
     const last = parts.at(-1);
-    if (!frame.library || index === 0) {
+    if (isOwn(frame) || index === 0) {
       parts.push(choice(index));
     } else if (Array.isArray(last)) {
       last.push(index);
@@ -55,6 +55,9 @@ export function stackList(frames, picked, pick) {
       parts.push([index]);
     }
   });
+  if (frames.at(-1)?.may_be_fetched) {
+    parts.push(el("p", "hop faint", "No call led here, though this process may have fetched the work itself."));
+  }
   /** @param {number[]} run */
   const fold = (run, hasPicked = run.includes(picked)) =>
     el("details", { key: frames.length - run[0], effect: { on: hasPicked, run: (details) => { details.open ||= hasPicked; } } },

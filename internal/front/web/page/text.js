@@ -49,6 +49,12 @@ export function gapText({ gap, process, address, awaits }) {
 /** @param {Frame} frame */
 export const functionOf = (frame) => frame.name ?? shortFunction(frame.function);
 
+/**
+ * Reports whether a frame is in the program's own code, and is no generated stub or interceptor.
+ * @param {Frame} frame
+ */
+export const isOwn = ({ gap, library, plumbing }) => !gap && !library && !plumbing;
+
 /** @param {string} text one of the coordinator's, which begin in lower case */
 export const sentence = (text) => `${text.charAt(0).toUpperCase()}${text.slice(1)}${text.endsWith(".") ? "" : "."}`;
 

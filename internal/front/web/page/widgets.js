@@ -21,8 +21,8 @@ export const failure = (error) => el("p", { className: "warning", role: "alert" 
 /** @param {string} kind of a hit or a breakpoint */
 export const kindMark = (kind) => el("span", `kind ${kind}`, kind);
 
-/** It follows a value that lull has worked out from optimised code. */
-export const inferredMark = () => el("span", { className: "warning", title: "Worked out from optimised code, so in rare cases it is wrong" }, " (inferred)");
+/** It follows a value or a line that lull has worked out from optimised code. */
+export const inferredMark = (text = "inferred") => el("span", { className: "warning", title: "Worked out from optimised code, so in rare cases it is wrong" }, ` (${text})`);
 
 /** @param {string[]} heading @param {Content[]} rows */
 export const table = (heading, rows) => el("table", "", el("thead", "", el("tr", "", heading.map((text) => el("th", "", text)))), el("tbody", "", rows));

@@ -1,0 +1,46 @@
+package frontend
+
+import (
+	"net"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"lull.example/lull/e2e/rig"
+)
+
+func TestThePageStartsFromASymptom(t *testing.T) {
+	s := startShop(t)
+	b := openBrowser(t)
+	b.do(chromedp.EmulateViewport(700, 860))
+	deaf := rig.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer deaf.Close()
+	s.write("pricing.address", deaf.Addr().String())
+	stuck := s.order(4)
+	b.logIn(s.user, "requests?older=100", "sam", "snapshot")
+	b.shows("#requests", "GET /", "main.checkout", "checkout-1")
+	b.fits("requests")
+	rig.Check(t, deaf.Close())
+	stuck()
+
+	b.run("location.hash = '#/code/checkout'")
+	b.do(chromedp.SendKeys(chromedp.CSS("[name=location]"), "error"), chromedp.SendKeys(chromedp.CSS("[name=requests]"), "bb"))
+	b.enter("[name=pair]", "quantity=6")
+	b.shows("#outcome", "at error waits")
+	b.shows("#breakpoints", "query quantity=6")
+	s.order(5)()
+	s.order(6)()
+	b.pointAt("#outcome a", "Open the hit")
+	b.shows(".heading", "502")
+	b.pointAt(".tabs a", "Calls")
+	b.pointAt("#calls summary", "GET")
+	b.shows("#calls [open]", "checkout-1 called", "refused")
+	b.fits("calls")
+
+	s.Do("pause", "--reason", "a long look")
+	b.pointAt("nav a", "Fleet")
+	b.shows("#costs", "admin", "a hold, a long look")
+	b.shows("#rate", "from 0.00×")
+	b.fits("clock")
+	s.Do("continue")
+}
