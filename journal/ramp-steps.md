@@ -55,8 +55,28 @@ the time to engage, so the test now holds the step that follows from it.
 
 The table is for a lead of 1.85 s. A test then showed that a young pause outlasted less than the promised 2 s, so it is now 2.15 s.
 
-Not tried: a watchdog that reads the clock page, and kills a hung agent just before its hold runs out. That would allow the short lead, and so both the 60 ms and the tighter bound. Nor
-sending the others the middle of the two plans that a silent host may hold, which would halve its gap.
+Not tried: a watchdog that reads the clock page, and kills a hung agent just before its hold runs out. That would allow the short lead, and so both the 60 ms and the tighter bound.
+
+## Half a step
+
+Three runs of the outside checker, with three coordinators on an overloaded machine, had clocks over 15 ms apart. So twelve kinds of fault were each tried at 22 moments of engaging and 22 of lifting.
+A change of leader never passed 14.0 ms, with or without an agent's stall of 300 ms, and nor did a leader that stalled for 3 s. An agent that was starved for over 350 ms did, just as a cut host does.
+
+The others now go to the middle of the plans that a silent host may hold, which halves the bound above to D / 2n. Steps of 26 ms then keep the tolerance. They go there only once the ramp is near and the
+host has been away for longer than a stall. Sooner, a fleet whose hosts stall in turn would lose half of each step, and never gain on the passing of time.
+
+| Worst skew, ms: old; new | Local | Lossy | 12 busy machines | 30 ms away |
+|---|---|---|---|---|
+| A host is cut off for good | 22; 14.3 | 81; 13.7 | 77; 14.5 | 118; 58 |
+| An agent is starved for 1.1 s | 22; 14.3 | 80; 14.0 | 74; 14.2 | 14.0; 13.4 |
+| Five are starved in turn, for 700 ms each | 21; **16.8** | 49; 14.6 | 74; 14.7 | 19; **27** |
+| Three stall for 300 ms, then one is cut off | 109; 14.2 | 65; 14.3 | 85; **273** | 265; 110 |
+| Engaging, ms | 164; 128 | 339; 661 | 365; 803 | 1,666; 1,792 |
+
+The 273 is a cut in the very step after a stall. That step must be twice the stall on either protocol, and the moments that were tried met it only on the new one.
+
+The price is the last row, and 339 to 775 ms on 56 idle machines, 852 to 1,542 on 56 busy ones. The bound is a promise and the time is not, so it was paid. Booking the ceiling only until the ramp is
+distant, and building the rest under the horizon, gave some back: 164 to 128, 808 to 661 and 914 to 803.
 
 ## A pause that lapses
 

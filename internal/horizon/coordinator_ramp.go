@@ -7,30 +7,26 @@ import "cmp"
 // ramp's two ends only by a step beyond the plan that every host has acknowledged.
 //
 // No step may put a host that stalls now more than the tolerance from the rest. What would show only later
-// is felt only by a host that is cut off for good. That is held to the tolerance too if the network allows, and
-// otherwise to two rounds: one to keep up with the passing of time, and one to gain on it. While a user waits
-// for the fleet to engage, or the fleet for its full rate, it is more.
+// is felt only by a host that stays away for longer. The others then go to the middle of the plans that it may
+// hold, so a step of two tolerances leaves it within one. Slow networks need longer steps, of nearly two
+// rounds: one to keep up with the passing of time, and one to gain on it.
 
 const (
 	// stallCover is how long an agent may stall, at any moment and on any network, with clocks staying within the tolerance.
 	stallCover = 350 * millisecond
 
 	stepRounds = 2
-	// engagingRounds make the step with which a near fleet engages in about 60 rounds. See journal/ramp-steps.md.
+	// engagingRounds make the step with which the nearest fleets engage. See journal/ramp-steps.md.
 	engagingRounds = 16
 	// longestStep is one doubling of the longest ramp.
 	longestStep = longestRamp / doublings
 	// longestRound leaves each step something to gain on the passing of time.
 	longestRound = longestStep - 100*millisecond
 
-	// liftingRounds make the step with which a fleet lifts in two seconds, if its clock is slow until then.
-	liftingRounds = 7
-	// longestHastyStep limits both on slower networks.
-	longestHastyStep = 80 * millisecond
 	// trialRounds are measured before the ramp is begun.
 	trialRounds = 4
 	// quickTrial is how long a fleet is tried by its usual rounds, and after that by its stalls.
-	quickTrial = 700 * millisecond
+	quickTrial = 2 * second
 	// restartLead lets a pause outlast an agent that hangs, is killed after keepNotice, and starts again.
 	restartLead = 2150 * millisecond
 	// leastLead is that with which the farthest fleets engage.
@@ -102,6 +98,10 @@ func (c *Coordinator) hasten(now int64) {
 func (c *Coordinator) stepRamp(now int64) (building bool) {
 	r, g := &c.ramp, &c.grant
 	distant := c.isRampDistant(now)
+	if !distant && now-c.view.echo > c.pace.round+stallCover {
+		r.centre(&g.Plan)
+		return false
+	}
 	building = c.phase == Engaged || c.phase == Paused || c.phase == Engaging && (distant || c.canCatchUp(now))
 	if r.stale || len(r.plans) == 1 || !distant && c.phase != Engaging && r.step > c.reach() {
 		r.step, r.stale = c.step(now, building, distant), false
@@ -170,7 +170,11 @@ func (c *Coordinator) beginRamp(now int64) {
 	step := c.wantedStep()
 	length := max(shortestRamp, doublings*step)
 	passing := (length/step + spareRounds) * r.booked // for the whole ramp to pass the ceiling
-	building := passing + c.engagedLead()*r.booked/step
+	bookedLead := c.engagedLead()
+	if step <= c.longestSafeStep() { // a near fleet builds the rest under the horizon, and so takes no longer than it needs
+		bookedLead = stallCover + stallCover/2
+	}
+	building := passing + bookedLead*r.booked/step
 	// What a stall would reach of the time after the ceiling is gained only by short steps.
 	used := min(1, float64(r.booked)/float64(c.reach()))
 	covering := int64(used * float64(stallCover))
@@ -206,24 +210,29 @@ func (c *Coordinator) isRampDistant(now int64) bool {
 
 // wantedStep is the step that the network calls for, and for which the ramp must be long enough.
 func (c *Coordinator) wantedStep() int64 {
-	lap := c.pace.round + c.grant.Period
-	step := stepRounds * lap
-	switch {
-	case c.phase == Engaging:
-		round := cmp.Or(c.ramp.booked, c.pace.round)
-		step = max(step, stepRounds*round, min(engagingRounds*round, longestHastyStep))
-	case c.phase == Lifting && c.pacedRate() < 1:
-		step = max(step, min(liftingRounds*lap, longestHastyStep))
-	}
-	return min(max(step, c.reach()), longestStep)
+	return c.stepFor(cmp.Or(c.ramp.booked, c.pace.round))
 }
+
+// stepFor is wantedStep, given the round with which the fleet engages.
+func (c *Coordinator) stepFor(engagingRound int64) int64 {
+	lap, hasty := c.pace.round+c.grant.Period, int64(0)
+	if c.phase == Engaging {
+		lap, hasty = max(lap, engagingRound), engagingRounds*engagingRound
+	}
+	safe := min(max(c.reach(), stepRounds*lap, hasty), c.longestSafeStep())
+	return min(max(safe, stepRounds*lap-c.reach()), longestStep)
+}
+
+// longestSafeStep leaves a host that is cut off within the tolerance, with room for its error in the coordinator's time.
+func (c *Coordinator) longestSafeStep() int64 { return 2 * (c.reach() - c.cfg.Tolerance/15) }
 
 func (c *Coordinator) step(now int64, building, distant bool) int64 {
 	r, g := &c.ramp, &c.grant
 	if !distant && (!building || c.phase != Engaging) {
 		return c.room(now)
 	}
-	step := c.wantedStep()
+	// A fleet that was booked for stalls takes a long step only after it has had one.
+	step := min(c.wantedStep(), max(c.longestSafeStep(), c.stepFor(now-r.stepped)))
 	if building && c.phase != Engaging && c.view.release < now+lead/2 { // stalls use the lead up
 		step = max(step, stepRounds*(now-r.stepped))
 	}

@@ -81,6 +81,21 @@ func (o *outstanding) move(p *Plan, release, full, step int64) {
 	p.Full = min(max(full, p.Release), p.Release+longestRamp)
 }
 
+// centre moves a plan's ramp so that its clock ends halfway between those of the plans that hosts may hold.
+// A ramp that has begun gets only part of the way with each call.
+func (o *outstanding) centre(p *Plan) {
+	end := p.Start + lead + longestRamp
+	lowest, highest := never, -never
+	for i := range o.plans {
+		clock := o.plans[i].At(end)
+		lowest, highest = min(lowest, clock), max(highest, clock)
+	}
+	ahead := p.At(end) - lowest - (highest-lowest)/2
+	if abs(ahead) > agreeable && p.Full > p.guidedUntil() {
+		p.Release, p.Full = p.Release+ahead, p.Full+ahead
+	}
+}
+
 // admits reports whether a plan stays within a limit of each that a host may hold, until
 // some time. Where the last plan is further than that from one, it may be as far.
 func (o *outstanding) admits(p *Plan, limit, until int64) bool {

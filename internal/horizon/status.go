@@ -112,7 +112,7 @@ func (s Status) StopsOff(name func(HostID) string) string {
 		return fmt.Sprintf("a round trip to %s takes %v, and the limit is %v; fix its network, or take it out of the fleet",
 			name(s.Brake), s.Round.Round(time.Millisecond), time.Duration(longestRound))
 	}
-	return "the hosts' clocks are not all engaged yet; this takes about 50 round trips to the slowest host"
+	return "the hosts' clocks are not all engaged yet; this takes about 100 round trips to the slowest host"
 }
 
 // A HostStop is one host's part in a pause.

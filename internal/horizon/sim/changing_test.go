@@ -18,18 +18,17 @@ type network struct {
 	slow     Link
 	weather  Weather
 	changing time.Duration
-	// isolated is how far apart a host that is cut off from everyone may end: one step,
-	// which is 16 rounds of up to 5 ms each, or else two rounds.
+	// isolated is how far apart a host that is cut off from everyone may end: the tolerance, or else one round.
 	isolated time.Duration
 }
 
 var networks = []network{
-	{name: "local", hosts: 7, changing: 200 * ms, isolated: 25 * ms},
-	{name: "lossy", hosts: 7, slow: Link{Jitter: 4 * ms, Loss: 0.05}, changing: sec, isolated: 85 * ms},
-	{name: "idle", hosts: 12, weather: idleMachines, changing: sec, isolated: 85 * ms},
-	{name: "busy", hosts: 12, weather: busyMachines, changing: sec, isolated: 85 * ms},
-	{name: "30ms", hosts: 7, slow: delayed(30 * ms), changing: 3 * sec, isolated: 150 * ms},
-	{name: "80ms", hosts: 7, slow: delayed(80 * ms), changing: 5 * sec, isolated: 350 * ms},
+	{name: "local", hosts: 7, changing: 200 * ms, isolated: horizon.DefaultTolerance},
+	{name: "lossy", hosts: 7, slow: Link{Jitter: 4 * ms, Loss: 0.05}, changing: sec, isolated: horizon.DefaultTolerance},
+	{name: "idle", hosts: 12, weather: idleMachines, changing: sec, isolated: horizon.DefaultTolerance},
+	{name: "busy", hosts: 12, weather: busyMachines, changing: sec, isolated: horizon.DefaultTolerance},
+	{name: "30ms", hosts: 7, slow: delayed(30 * ms), changing: 3 * sec, isolated: 65 * ms},
+	{name: "80ms", hosts: 7, slow: delayed(80 * ms), changing: 5 * sec, isolated: 170 * ms},
 }
 
 // worstWhileChanging begins some faults at each of many moments of engaging and of lifting.
@@ -67,13 +66,29 @@ func TestFiveStallingHostsNeverPassTheTolerance(t *testing.T) {
 	}
 }
 
-func TestAnIsolatedHostEndsOneStepApart(t *testing.T) {
+func TestAnIsolatedHostEndsHalfAStepApart(t *testing.T) {
 	for _, n := range networks {
 		t.Run(n.name, func(t *testing.T) {
 			t.Parallel()
 			atMost(t, "skew", n.worstWhileChanging(t, func(at time.Duration) []Step {
 				return []Step{{At: at, Op: Isolate, Host: 2, For: time.Hour}}
 			}), n.isolated)
+		})
+	}
+}
+
+func TestADaemonThatIsAwayNeverPassesTheTolerance(t *testing.T) {
+	for name, fault := range map[string]Step{
+		"an overloaded agent": {Op: Stall, Host: 2, For: 1100 * ms},
+		"a change of leader":  {Op: Crash, For: 500 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lossy := networks[1]
+			atMost(t, "skew", lossy.worstWhileChanging(t, func(at time.Duration) []Step {
+				fault.At = at
+				return []Step{fault}
+			}), horizon.DefaultTolerance)
 		})
 	}
 }
