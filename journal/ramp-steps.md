@@ -77,6 +77,10 @@ The 273 is a cut in the very step after a stall. That step must be twice the sta
 
 The price is the last row, and 339 to 775 ms on 56 idle machines, 852 to 1,542 on 56 busy ones. The bound is a promise and the time is not, so it was paid. Booking the ceiling only until the ramp is
 distant, and building the rest under the horizon, gave some back: 164 to 128, 808 to 661 and 914 to 803.
+That met an older hole, of 16.2 ms: a rise of the ceiling was given the whole tolerance though clocks on a ramp were already apart. It now gets only what they leave.
+And a second: a host that came back reported no gap from its old plan, a step was taken, and only then did it find itself 12 ms behind the new one. The plans' present spread now counts too.
+
+With short steps, 1,000 local hosts took 572 ms to engage, where their test allows 300. So fleets of over 128 hosts keep their long steps, and gain only the halving.
 
 ## A pause that lapses
 

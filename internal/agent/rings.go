@@ -6,6 +6,7 @@ import (
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/token"
 )
 
 // idleScan is how often the rings are read with no bell, in case a process died before it could ring.
@@ -19,6 +20,7 @@ func (a *hitService) watchRings() error {
 		if a.ctx.Err() != nil {
 			return nil
 		}
+		a.gate.Saw(token.GateKey(a.page.TakeKnock()))
 		conditional := a.scanRings()
 		if _, held := a.page.Now(); held {
 			a.pauses.Scanned(uint32(mark))

@@ -129,6 +129,7 @@ func (v *visit) run() {
 			v.ask()
 			return
 		case pass.List:
+			a.gate.Saw(v.intent.GateKey()) // if it should have stopped the fleet, its next pass can
 			v.Release()
 			v.record = v.finalRecord()
 			a.list(v)

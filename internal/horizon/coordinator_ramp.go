@@ -23,8 +23,8 @@ const (
 	// longestRound leaves each step something to gain on the passing of time.
 	longestRound = longestStep - 100*millisecond
 
-	// trialRounds are measured before the ramp is begun.
-	trialRounds = 4
+	// trialRounds are measured before the ramp is begun. They are enough for one stall to be left out.
+	trialRounds = 5
 	// quickTrial is how long a fleet is tried by its usual rounds, and after that by its stalls.
 	quickTrial = 2 * second
 	// restartLead lets a pause outlast an agent that hangs, is killed after keepNotice, and starts again.
@@ -98,7 +98,7 @@ func (c *Coordinator) hasten(now int64) {
 func (c *Coordinator) stepRamp(now int64) (building bool) {
 	r, g := &c.ramp, &c.grant
 	distant := c.isRampDistant(now)
-	if !distant && now-c.view.echo > c.pace.round+stallCover {
+	if !distant && c.isHostAway(now) {
 		r.centre(&g.Plan)
 		return false
 	}
@@ -109,7 +109,7 @@ func (c *Coordinator) stepRamp(now int64) (building bool) {
 	release, full := g.Release, g.Full
 	switch {
 	case building: // the lead comes first, as it is what a pause survives
-		release, full = max(g.Release, g.Full+r.step-doublings*c.wantedStep()), now+lead+longestRamp
+		release, full = max(g.Release, g.Full+r.step-doublings*c.wantedStep()), now+lead+c.wantedLength(now)
 	case c.view.stopped:
 	case r.step <= c.reach():
 		release, full = min(g.Release, g.Full-r.step-shortestRamp), now
@@ -128,14 +128,17 @@ func (c *Coordinator) stepRamp(now int64) (building bool) {
 // within the tolerance: first the step, and last the new rate and ceiling. It reports whether the ramp still moves.
 func (c *Coordinator) keepClose(now int64, followed, unmoved, before *Plan) (moves bool) {
 	r, g := &c.ramp, &c.grant
-	until := now + c.pace.round + stallCover
+	until, unmovedRoom := now+c.pace.round+stallCover, c.reach() // clocks that wait at a ceiling meet only if it rises
+	if c.view.release <= now {
+		unmovedRoom = c.room(now)
+	}
 	switch {
 	case r.admits(&g.Plan, c.room(now), until):
 	case r.admits(followed, c.room(now), until):
 		g.Plan = r.furthest(*followed, g.Plan, c.room(now), until)
 	case c.phase == Paused:
 		g.Plan = *followed
-	case r.admits(unmoved, c.reach(), until):
+	case r.admits(unmoved, unmovedRoom, until):
 		g.Plan = *unmoved
 		return false
 	default:
@@ -146,9 +149,11 @@ func (c *Coordinator) keepClose(now int64, followed, unmoved, before *Plan) (mov
 }
 
 // room is how far plans may differ. Clocks that are off their plans use some of it, unless they have time to meet at the ceiling.
+// While a host is away, going to the middle comes first.
 func (c *Coordinator) room(now int64) int64 {
-	if v := &c.view; v.release < now+2*fencedClosing {
-		return max(c.reach()-v.ahead-v.behind, 0)
+	if v := &c.view; v.release < now+2*fencedClosing && !c.isHostAway(now) {
+		lowest, highest := c.ramp.span(now) // a host that comes back is that far off its new plan
+		return max(c.reach()-v.ahead-v.behind-(highest-lowest), 0)
 	}
 	return c.reach()
 }
@@ -171,7 +176,7 @@ func (c *Coordinator) beginRamp(now int64) {
 	length := max(shortestRamp, doublings*step)
 	passing := (length/step + spareRounds) * r.booked // for the whole ramp to pass the ceiling
 	bookedLead := c.engagedLead()
-	if step <= c.longestSafeStep() { // a near fleet builds the rest under the horizon, and so takes no longer than it needs
+	if r.booked <= c.reach()*3/4 { // a near fleet builds the rest under the horizon, and so takes no longer than it needs
 		bookedLead = stallCover + stallCover/2
 	}
 	building := passing + bookedLead*r.booked/step
@@ -189,6 +194,9 @@ func (r *ramp) retry() {
 		r.longestWait = 0
 	}
 }
+
+// isHostAway reports whether some host has not answered for longer than a stall.
+func (c *Coordinator) isHostAway(now int64) bool { return now-c.view.echo > c.pace.round+stallCover }
 
 // isTroubled reports whether stalls have been keeping the fleet from engaging.
 func (c *Coordinator) isTroubled(now int64) bool { return now-c.entered > quickTrial || c.ramp.outrun }
@@ -208,6 +216,19 @@ func (c *Coordinator) isRampDistant(now int64) bool {
 	return plan.guidedUntil() >= now+c.pace.round+stallCover
 }
 
+// wantedLength is the ramp's. A long one allows the long steps that make up for stalls, but takes long to lift.
+// So it grows with the time for which the horizon has been needed, unless there are stalls already.
+func (c *Coordinator) wantedLength(now int64) int64 {
+	least := max(shortestRamp, (doublings+2)*c.wantedStep())
+	switch {
+	case c.phase == Engaging, c.ramp.longestWait > stallCover/2, c.phase == Paused && now-c.entered > stallCover:
+		return longestRamp
+	case c.phase == Engaged && !c.isNeeded():
+		return least
+	}
+	return min(max(least, now-c.pace.since), longestRamp)
+}
+
 // wantedStep is the step that the network calls for, and for which the ramp must be long enough.
 func (c *Coordinator) wantedStep() int64 {
 	return c.stepFor(cmp.Or(c.ramp.booked, c.pace.round))
@@ -218,13 +239,23 @@ func (c *Coordinator) stepFor(engagingRound int64) int64 {
 	lap, hasty := c.pace.round+c.grant.Period, int64(0)
 	if c.phase == Engaging {
 		lap, hasty = max(lap, engagingRound), engagingRounds*engagingRound
+	} else if c.phase == Lifting && c.pacedRate() < 1 {
+		hasty = c.longestSafeStep()
 	}
-	safe := min(max(c.reach(), stepRounds*lap, hasty), c.longestSafeStep())
-	return min(max(safe, stepRounds*lap-c.reach()), longestStep)
+	safe := min(max(c.reach(), stepRounds*lap), c.longestSafeStep())
+	return min(max(safe, min(hasty, c.longestHastyStep()), stepRounds*lap-c.reach()), longestStep)
 }
 
 // longestSafeStep leaves a host that is cut off within the tolerance, with room for its error in the coordinator's time.
 func (c *Coordinator) longestSafeStep() int64 { return 2 * (c.reach() - c.cfg.Tolerance/15) }
+
+// longestHastyStep is for while someone waits. The largest fleets would take seconds to engage by safe steps.
+func (c *Coordinator) longestHastyStep() int64 {
+	if len(c.members) > mostUngathered {
+		return 3 * c.longestSafeStep()
+	}
+	return c.longestSafeStep()
+}
 
 func (c *Coordinator) step(now int64, building, distant bool) int64 {
 	r, g := &c.ramp, &c.grant
@@ -232,12 +263,12 @@ func (c *Coordinator) step(now int64, building, distant bool) int64 {
 		return c.room(now)
 	}
 	// A fleet that was booked for stalls takes a long step only after it has had one.
-	step := min(c.wantedStep(), max(c.longestSafeStep(), c.stepFor(now-r.stepped)))
+	step := min(c.wantedStep(), max(c.longestHastyStep(), c.stepFor(now-r.stepped)))
 	if building && c.phase != Engaging && c.view.release < now+lead/2 { // stalls use the lead up
 		step = max(step, stepRounds*(now-r.stepped))
 	}
 	doubling := (g.Full - g.Release) / doublings
-	if !building { // both ends may move inward
+	if !building || c.wantedLength(now) < g.Full-g.Release { // both ends may move inward
 		doubling = (g.Full - g.Release) / (doublings + 2)
 	}
 	return max(c.reach(), min(step, doubling))

@@ -81,15 +81,21 @@ func (o *outstanding) move(p *Plan, release, full, step int64) {
 	p.Full = min(max(full, p.Release), p.Release+longestRamp)
 }
 
+// span returns the least and the most that the plans read at a real time.
+func (o *outstanding) span(real int64) (lowest, highest int64) {
+	lowest, highest = never, -never
+	for i := range o.plans {
+		clock := o.plans[i].At(real)
+		lowest, highest = min(lowest, clock), max(highest, clock)
+	}
+	return lowest, highest
+}
+
 // centre moves a plan's ramp so that its clock ends halfway between those of the plans that hosts may hold.
 // A ramp that has begun gets only part of the way with each call.
 func (o *outstanding) centre(p *Plan) {
 	end := p.Start + lead + longestRamp
-	lowest, highest := never, -never
-	for i := range o.plans {
-		clock := o.plans[i].At(end)
-		lowest, highest = min(lowest, clock), max(highest, clock)
-	}
+	lowest, highest := o.span(end)
 	ahead := p.At(end) - lowest - (highest-lowest)/2
 	if abs(ahead) > agreeable && p.Full > p.guidedUntil() {
 		p.Release, p.Full = p.Release+ahead, p.Full+ahead

@@ -7,6 +7,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
 )
 
 // Protocol changes whenever these calls or the clock's datagrams do.
@@ -86,6 +87,8 @@ type Inventory struct {
 	Skips     SkipsStamp       `json:"skips,omitzero"`
 	Brake     []BrakeCause     `json:"brake,omitempty"` // why the host slows the fleet's clock, or last did
 	Crashed   []api.Crash      `json:"crashed,omitempty"`
+	// Entered has the keys of the requests for which the host keeps the horizon engaged.
+	Entered []token.GateKey `json:"entered,omitempty"`
 }
 
 // A SkipsStamp dates each Arming's Lost and Faults.

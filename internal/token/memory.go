@@ -56,11 +56,11 @@ func readValue[T any](mem io.ReaderAt, addr uint64, values []T) error {
 }
 
 type core struct {
-	incarnation                           Incarnation
-	serves, fetches, traces, outdated     bool
-	stateOffset, goidOffset, statusOffset uint64
-	gSize                                 uint64 // of the part that is read
-	allGs, allGCount                      uint64
+	incarnation                             Incarnation
+	serves, fetches, traces, tags, outdated bool
+	stateOffset, goidOffset, statusOffset   uint64
+	gSize                                   uint64 // of the part that is read
+	allGs, allGCount                        uint64
 }
 
 // recordSize is less than that of an abi.LullRecord in an older lull's snapshot.
@@ -90,6 +90,7 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 		fetches:      version == abi.LullVersion && b.u64(unsafe.Offsetof(c.Fetches)) != 0,
 		outdated:     version < abi.LullVersion,
 		traces:       b.u64(unsafe.Offsetof(c.Traces)) != 0,
+		tags:         b.u64(unsafe.Offsetof(c.Tags)) != 0,
 		stateOffset:  b.u64(unsafe.Offsetof(c.StateOffset)),
 		goidOffset:   b.u64(unsafe.Offsetof(c.GoidOffset)),
 		statusOffset: b.u64(unsafe.Offsetof(c.StatusOffset)),

@@ -15,11 +15,13 @@ var syscallPlan = plan{
 // withSyscalls adds the runtime's part, if the program is for the one system on which lull runs it.
 func (p plan) withSyscalls(runtime fileSet) plan {
 	if runtime.has("vdso_linux_amd64.") {
-		p.added = append([]string{"runtime_syscalls.go", "runtime_timers.go"}, p.added...)
+		p.added = append([]string{"runtime_bell.go", "runtime_syscalls.go", "runtime_timers.go"}, p.added...)
 		p = p.with( // the runtime's own mark of a fork is lost when a goroutine is asked to yield
 			hook{in: "m", at: lastField, code: "lullForking bool"},
 			hook{in: "syscall_runtime_BeforeFork", at: entry, code: "getg().m.lullForking = true"},
 			hook{in: "syscall_runtime_AfterFork", at: entry, code: "getg().m.lullForking = false"})
+	} else {
+		p.added = append([]string{"runtime_nobell.go"}, p.added...)
 	}
 	return p
 }

@@ -1,6 +1,6 @@
 # A host that was away while the horizon engaged ended more than 15 ms from the rest
 
-Fixed for fleets with a round of up to about 17 ms. For slower ones, and for two faults at once, it is a [stated bound](../../docs/protocol.md#failures).
+Fixed for fleets of up to 128 hosts, with a round of up to about 17 ms. For the rest, and for two faults at once, it is a [stated bound](../../docs/protocol.md#failures).
 
 Found by the simulator. In 57 runs with faults on crowded cores, a model tester of the core saw clocks over 15 ms apart in five: by 22, 24, 27, 56 and 914 ms. Each time an agent was away or had just
 returned, or hosts were cut off. The last run had 51 agents on three cores.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/counts"
+	"lull.example/lull/internal/agent/gate"
 	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/orders"
@@ -30,6 +31,7 @@ type Config struct {
 	Counts  *counts.Table
 	Losses  *losses.Table
 	Plans   *plans.Maker
+	Gate    *gate.Keeper
 	Host    Host
 	// PluginDir is for copies of the plugins that members load.
 	PluginDir string
@@ -99,6 +101,7 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 	maps.DeleteFunc(wanted, func(_ int, intent hostapi.Intent) bool { return intent.Disabled || !intent.Covers(m.Group) })
 	changed = m.DisarmAllBut(wanted)
 	a.markMessages(m)
+	a.config.Gate.Mark(m)
 
 	var goals []hostapi.Goal
 	for id, intent := range wanted {
@@ -190,6 +193,7 @@ func (a *Armer) armOne(m *members.Member, id int, intent hostapi.Intent, s membe
 func (a *Armer) Inventory() hostapi.Inventory {
 	inventory := hostapi.Inventory{Serial: a.config.Uplink.InventorySerial(), Arming: map[int]hostapi.Arming{}}
 	a.config.Host.Describe(&inventory)
+	inventory.Entered = a.config.Gate.Entered()
 	living := a.config.Members.Living()
 	for _, m := range living {
 		inventory.Processes = append(inventory.Processes, m.Describe())

@@ -119,7 +119,7 @@ func isStrippedLauncher(t *tracee.Tracee) bool {
 
 // prepareGo puts in what only a Go program has.
 func (k launchHooks) prepareGo(m *members.Member, t *tracee.Tracee, stub clock.Stub) (err error) {
-	if m.Note, err = activateCallerContext(t, token.Incarnation(m.Incarnation), k.config.Orders.Get().TagKey); errors.Is(err, token.ErrOtherVersion) {
+	if m.Note, err = activateCallerContext(t, stub, token.Incarnation(m.Incarnation), k.config.Orders.Get().TagKey); errors.Is(err, token.ErrOtherVersion) {
 		m.Note = err.Error()
 	} else if err != nil && !errors.Is(err, token.ErrNotWoven) {
 		return err
@@ -136,7 +136,7 @@ func (k launchHooks) prepareGo(m *members.Member, t *tracee.Tracee, stub clock.S
 }
 
 // activateCallerContext turns on the hooks of a program from `lull build`.
-func activateCallerContext(t *tracee.Tracee, incarnation token.Incarnation, key token.TagKey) (warning string, _ error) {
+func activateCallerContext(t *tracee.Tracee, stub clock.Stub, incarnation token.Incarnation, key token.TagKey) (warning string, _ error) {
 	file, err := t.OpenExecutable()
 	if err != nil {
 		return "", err
@@ -151,7 +151,11 @@ func activateCallerContext(t *tracee.Tracee, incarnation token.Incarnation, key 
 		return "", err
 	}
 	entry, _ := t.Auxv(tracee.AtEntry)
-	return binary.Warning(), token.Activate(t, binary.Core+entry-program.Entry, incarnation, key)
+	core := binary.Core + entry - program.Entry
+	if err := token.ConnectGate(t, core, stub.Bell, stub.Knock, stub.GateOpens); err != nil {
+		return "", err
+	}
+	return binary.Warning(), token.Activate(t, core, incarnation, key)
 }
 
 func (k launchHooks) Release(ctx context.Context, p launch.Process) {

@@ -52,17 +52,13 @@ func (c *Service) SetBreakpoint(ctx context.Context, spec api.BreakpointSpec) (a
 	if err := cmp.Or(stacks.TidyTrace(&spec.Trace), CheckSpec(spec), c.checkGroup(spec), checkQuota(c.Orders.Get().Intents.ByID, who.Name, spec)); err != nil {
 		return api.Breakpoint{}, err
 	}
-	if spec.Stops() {
-		defer c.Clock.NeedStops()() // the horizon engages while symbols load
-	}
-	c.awaitProgram(ctx, spec.Group)
 	intent := hostapi.Intent{BreakpointSpec: spec, Owner: who.Name, Session: who.Session}
+	defer c.needStops(intent)() // the horizon engages while symbols load
+	c.awaitProgram(ctx, spec.Group)
 	if err := c.Resolve(ctx, &intent); err != nil {
 		return api.Breakpoint{}, err
 	}
-	if spec.Stops() {
-		_ = c.Clock.AwaitEngaged(ctx) // if it cannot be, hits are captured, and the reply warns of that
-	}
+	c.awaitStops(ctx, intent)
 	if ctx.Err() != nil {
 		return api.Breakpoint{}, ctx.Err()
 	}
@@ -165,7 +161,7 @@ func (c *Service) describe(id int, intent hostapi.Intent) (api.Breakpoint, error
 	if !intent.Disabled && arming.Armed == 0 && c.awaitsLauncher(intent.Group) {
 		breakpoint.Pending = true
 	}
-	if status := c.Clock.Status(); intent.CanStop() && !status.Engaged {
+	if status := c.Clock.Status(); intent.CanStop() && !status.Engaged && c.Clock.AreStopsOff(status) {
 		breakpoint.Warning = "hits are captured, and do not stop the fleet: " + c.Clock.StopsOff(status)
 	}
 	var ofCount []string

@@ -21,9 +21,8 @@ func (c *Service) Change(ctx context.Context, request api.ChangeRequest) (api.Br
 	if err != nil {
 		return api.Breakpoint{}, err
 	}
-	if request.Apply(&intent.BreakpointSpec); intent.CanStop() {
-		defer c.Clock.NeedStops()()
-	}
+	request.Apply(&intent.BreakpointSpec)
+	defer c.needStops(intent)()
 	if request.Condition != nil {
 		trial := intent
 		if err := CheckSpec(trial.BreakpointSpec); err != nil {
@@ -33,9 +32,7 @@ func (c *Service) Change(ctx context.Context, request api.ChangeRequest) (api.Br
 			return api.Breakpoint{}, err
 		}
 	}
-	if intent.CanStop() {
-		_ = c.Clock.AwaitEngaged(ctx) // if it cannot be, the reply warns of that
-	}
+	c.awaitStops(ctx, intent)
 	version := c.Orders.Change(func(orders *hostapi.Orders) {
 		intent, err = c.ownIntent(ctx, request.ID) // as it is by now
 		if err = cmp.Or(err, ctx.Err(), c.Tickets.CheckRevoked(ctx)); err == nil {

@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/token"
 )
 
 const (
@@ -85,17 +86,24 @@ func (c *Clock) UpdateDemand(commands int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.commands += commands
-	c.WantStops((c.commands > 0 || c.AnyCanStop()) && len(c.Unjoined()) == 0)
+	c.WantStops((c.commands > 0 || c.isAlwaysNeeded()) && len(c.Unjoined()) == 0)
 }
 
-// AnyCanStop reports whether a breakpoint is meant to stop the fleet.
-func (c *Clock) AnyCanStop() bool {
+// isAlwaysNeeded reports whether a breakpoint may stop the fleet at any moment. For the others, hosts ask when a request comes to their gates.
+func (c *Clock) isAlwaysNeeded() bool {
+	gated := map[token.GateKey]bool{}
 	for _, intent := range c.Orders.Get().Intents.ByID {
 		if intent.CanStop() {
-			return true
+			gated[intent.GateKey()] = true
 		}
 	}
-	return false
+	return gated[0] || len(gated) > token.MaxGated/2 // a gate also has the keys of breakpoints that are being set
+}
+
+// AreStopsOff reports whether something keeps hits from stopping the fleet, or would.
+func (c *Clock) AreStopsOff(status pacer.Status) bool {
+	isBlocked := status.Phase == pacer.Recovering || len(status.Silent)+len(status.Unaligned)+len(c.Unjoined()) > 0
+	return isBlocked || !status.Engaged && c.isAlwaysNeeded()
 }
 
 // NeedStops keeps the horizon engaged until done is called.

@@ -80,7 +80,7 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 		status.Disk = fmt.Sprintf("has the only copy of %d files, since no other takes them: %v", files, problem)
 	}
 	status.Hit = c.Stacks.Fresh.Show(ctx, status.Hit)
-	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned)+len(c.Clock.Unjoined()) > 0 || !clock.Engaged && c.Clock.AnyCanStop() {
+	if c.Clock.AreStopsOff(clock) {
 		status.Clock.StopsOff = c.Clock.StopsOff(clock)
 	}
 	for id, member := range c.Orders.Get().Roster.ByID {

@@ -185,6 +185,8 @@ func (h *host) apply(s Step) {
 			}
 			w.after(bellDelay+s.For, func() { h.do(h.answerBell) })
 		}
+	case Enter:
+		h.enter(s.For)
 	case Brake:
 		h.do(func() { h.core.SetBrake(true) })
 		w.after(s.For, func() { h.do(func() { h.core.SetBrake(false) }) })

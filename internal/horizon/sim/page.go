@@ -11,13 +11,14 @@ import (
 // A page models clock.Page, and checks each curve that is written to it.
 type page struct {
 	*host
-	curve   clock.Curve
-	held    bool
-	pinned  bool
-	heldAt  int64
-	holds   uint32
-	repaid  int64
-	written time.Duration
+	curve     clock.Curve
+	held      bool
+	pinned    bool
+	heldAt    int64
+	holds     uint32
+	repaid    int64
+	gateOpens int64 // in fleet time
+	written   time.Duration
 }
 
 func (p *page) Now() (fleet int64, held bool) {
@@ -66,6 +67,8 @@ func (p *page) Update(plan func(real, fleet int64) clock.Curve) {
 	p.curve = clock.Curve{Segments: append(p.curve.Segments[:0], c.Segments...), HoldUntil: c.HoldUntil}
 	p.held, p.heldAt, p.written = held && (p.pinned || real < c.HoldUntil), real, p.w.now
 }
+
+func (p *page) CloseGate(until int64) { p.gateOpens = until }
 
 func (p *page) Hold() bool {
 	if p.Real() >= p.curve.HoldUntil {

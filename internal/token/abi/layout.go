@@ -54,6 +54,10 @@ type LullCore struct {
 	Fetches uint64
 	// CallLog is the address of the LullCallLog, or zero.
 	CallLog uintptr
+
+	// Tags is set once a request has come with a tag, or has been picked.
+	Tags uint64
+	Gate LullGate
 }
 
 // A LullMarkedCall lets a step name the servers that it could not enter.

@@ -17,12 +17,12 @@ var layouts = map[int]string{
 	6: "813434f6b727b54f",
 	7: "716a5099dddad206",
 	8: "ffe3f31d6ca0c1c0",
-	9: "90c7bd767d861907",
+	9: "1291444cf9355a73",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {
 	var structures []string
-	for _, name := range []string{"calls.go", "layout.go", "messages.go", "picks.go", "wire.go"} {
+	for _, name := range []string{"calls.go", "gate.go", "layout.go", "messages.go", "picks.go", "wire.go"} {
 		file, err := parser.ParseFile(token.NewFileSet(), name, nil, 0)
 		if err != nil {
 			t.Fatal(err)

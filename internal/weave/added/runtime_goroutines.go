@@ -23,6 +23,7 @@ var lullCore = struct {
 	AllGCount:    &allglen,
 	Awaited:      &lullAwaited,
 	Marked:       &lullMarked,
+	Gate:         LullGate{Keys: &lullGated},
 }}
 
 var (

@@ -16,14 +16,10 @@ type LullMessages struct{}
 // A LullContext is a context.Context, or nil.
 type LullContext = interface{ Value(key any) any }
 
-var (
-	// lullHasTags is set once a request has come with a tag, or has been picked.
-	lullHasTags    bool
-	lullOutboxLock mutex
-)
+var lullOutboxLock mutex
 
 // MayMark is false if Send is sure to do nothing. It costs a few loads.
-func (LullMessages) MayMark() bool { return lullCore.Wanted|lullCore.Step != 0 || lullHasTags }
+func (LullMessages) MayMark() bool { return lullCore.Wanted|lullCore.Step|lullCore.Tags != 0 }
 
 // HasSent reports whether any message has had a token.
 func (LullMessages) HasSent() bool { return lullCore.Outbox != nil }

@@ -150,14 +150,17 @@ func lullHandle(gp *g, in *LullInbound) {
 	in.ID = in.ID&LullFlags | (uint64(r.Index)+1)<<32 | uint64(r.Turn)
 	in.Handler = uintptr(unsafe.Pointer(gp))
 	gp.lull.Serving, gp.lull.Tag = in, in.Token.Tag
-	if lullIsChosen(in) && !lullHasTags {
-		lullHasTags = true
+	if lullIsChosen(in) && lullCore.Tags == 0 {
+		atomic.Store64(&lullCore.Tags, 1)
 	}
 	r.Handler, r.Spawned, r.Messages = true, false, 0
 	for i := range lullCore.Awaiting {
 		if lullAwaited[i%LullMaxAwaited] == in.Token.Caller {
 			in.Token.Step = uint8(lullCore.Step)
 		}
+	}
+	if lullCore.Gate.Count != 0 && (in.Token.Tag != 0 || in.ID&LullTraced != 0) {
+		lullAwaitStops(in)
 	}
 }
 

@@ -1,0 +1,52 @@
+# Stops that wait for free
+
+## The problem
+
+On 60 machines, 100 `--mine` stops that waited for their requests kept the horizon engaged, and the clock ran at 0.69. Nothing could have hit them.
+
+## Options
+
+| Design | Why not |
+|---|---|
+| Engage at the hit. A free clock may be held for the tolerance, and each round adds one more. | With a round of 14 ms the lead never grows, and one stalled agent lets the clock run for 350 ms under a thread that may hold locks. Worked out, not built. |
+| Allow stops at a short lead, and freeze only once it is long | The stack comes no sooner, and the whole fleet stands still meanwhile. Not built. |
+| A trap at each service's entry, and calls to the coordinator | Every process must be armed, and a parked thread holds an OS thread for a second. The coordinator would have more state to lose with its lead. Not built. |
+| **A gate in the hooks, and a bit in the clock's messages** | Chosen. |
+
+## The design
+
+- The hooks compare a request's tag and trace id with a list that the agent writes. A match sets a word of the clock page, rings the bell, and sleeps while the page says that the gate is closed.
+- The host asks for stops in each report, as it asks for the brake. So the coordinator stores nothing, and a dead agent's request ends with it.
+- A wait is harmless only at the first service, where no caller in the fleet holds a lock. So all gates open together. A grant closes a gate for 3.5 s, and the coordinator opens the others just as a silent host's runs out.
+- A new key first makes only requests with no caller wait, while each agent searches its goroutines for any that came in earlier. Otherwise a request could pass its first gate before that had the key, and wait at its fifth.
+- A host asks until it has seen no such goroutine for 12 s of fleet time. A weak pointer would also find a job that waits in a queue, but only after a collection, and old notes keep requests alive.
+
+## What the simulator found
+
+| Fault | Fix |
+|---|---|
+| With 5% loss, three lost grants in a row opened a gate, and a request slipped through. | A free clock's grants come every 100 ms once one is overdue. |
+| Gossip kept the gate of a host that the coordinator could not reach closed for 243 ms after the others. | Only the coordinator's own grants close a gate. |
+| One stall among the four trial rounds booked a ceiling 4 s ahead, and the request waited for all of it. | Five trial rounds, so that the third quartile leaves one out. |
+
+## The wait
+
+`go test ./internal/horizon/sim -run xxx -bench Gate`, in ms.
+
+| | Local | 12 idle machines | 12 busy | 30 ms away | 80 ms away |
+|---|---|---|---|---|---|
+| Real time | 155 | 522 | 836 | 1,796 | 2,775 |
+| Fleet time | 79 | 524 | 774 | 1,776 | 2,704 |
+
+Only a local fleet slows its clock for the wait. Elsewhere the clock must run for at least the 350 ms of a stall, and a slow clock would use up most of each step.
+So a sender inside the fleet that adds the tag itself sees one slow call. That is a stated limit.
+
+## A shorter lift
+
+The ramp grew to 7.2 s as soon as the horizon had engaged, and lifting had to take all of that down again. It now grows only with the time for which the horizon has been needed, unless there has been a stall
+or a pause of 350 ms, and shrinks while the horizon lingers. After 13 s engaged, lifting went from 2.1 to 1.6 s locally, from 3.7 to 2.7 s on 12 idle machines, and from 6.8 to 5.4 s on 56 busy ones.
+
+## A lost grant
+
+With 5% loss, 1 script in 16 had clocks over 2 ms apart a second after a resume on b451e66, and 2 in 16 after these changes, the test's own among them. A lost report and a lost grant had added up to a wait at the ceiling.
+The next grant now leaves after half a period when one has just gone unanswered. The worst of those 16 is then 0.8 ms.
