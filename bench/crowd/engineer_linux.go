@@ -4,19 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
+	"lull.example/lull/bench/stage"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
-	"lull.example/lull/internal/doctor"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/ticket"
-	"lull.example/lull/internal/token"
 )
 
 const (
@@ -26,10 +21,12 @@ const (
 	firstOrder = 7_000_000
 )
 
-// An engineer has a user of her own, and sends her requests to a gateway.
+// An engineer has a user of her own.
 type engineer struct {
-	name, gateway string
-	lull          *rpc.Client
+	name   string
+	fleet  *stage.Stage
+	pauses bool
+	lull   *rpc.Client
 }
 
 // An attempt is one snapshot. Its times count from `break`, and are zero for what never happened.
@@ -40,8 +37,8 @@ type attempt struct {
 	flaw                error         // why it is not whole
 }
 
-func hire(ctx context.Context, admin *rpc.Client, name, gateway string) (engineer, error) {
-	invited, err := api.Invite.Call(ctx, admin, api.InviteRequest{User: api.User{Name: name, Role: api.RoleDebug}})
+func (o options) hire(ctx context.Context, fleet *stage.Stage, name string) (engineer, error) {
+	invited, err := api.Invite.Call(ctx, fleet.Admin, api.InviteRequest{User: api.User{Name: name, Role: api.RoleDebug}})
 	if err != nil {
 		return engineer{}, err
 	}
@@ -49,25 +46,7 @@ func hire(ctx context.Context, admin *rpc.Client, name, gateway string) (enginee
 	if err != nil {
 		return engineer{}, err
 	}
-	return engineer{name, gateway, parsed.Client()}, nil
-}
-
-func findGateway(processes []api.Process) (string, error) {
-	for _, p := range processes {
-		if p.Group != "gateway" {
-			continue
-		}
-		sockets, err := doctor.Sockets(map[int]string{p.PID: p.Group})
-		if err != nil {
-			return "", err
-		}
-		for _, s := range sockets {
-			if s.Remote.Port() == 0 {
-				return s.Local.String(), nil
-			}
-		}
-	}
-	return "", errors.New("no gateway listens")
+	return engineer{name, fleet, o.pause, parsed.Client()}, nil
 }
 
 func (e engineer) takeSnapshot(ctx context.Context) (a attempt) {
@@ -79,13 +58,13 @@ func (e engineer) takeSnapshot(ctx context.Context) (a attempt) {
 
 func (e engineer) try(ctx context.Context, a *attempt) error {
 	began := time.Now()
-	breakpoint, err := api.Break.Call(ctx, e.lull, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Mine: true, Snapshot: true})
+	breakpoint, err := api.Break.Call(ctx, e.lull, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Mine: true, Snapshot: true, Pause: e.pauses})
 	if err != nil {
 		return err
 	}
 	a.armed = time.Since(began)
 	order := firstOrder + breakpoint.ID
-	go e.sendRequest(ctx, order)
+	go e.fleet.SendFreight(context.WithoutCancel(ctx), e.name, order) //nolint:errcheck // one that fails before its breakpoint shows as a missing hit
 	var list api.HitList
 	for len(list.Hits) == 0 {
 		list, err = api.GetHits.Call(ctx, e.lull, api.HitsRequest{Breakpoint: breakpoint.ID, Mine: true, Wait: true})
@@ -112,25 +91,5 @@ func (e engineer) try(ctx context.Context, a *attempt) error {
 	case shown.Value != strconv.Itoa(order):
 		return fmt.Errorf("it is of another request, with the order %s", shown.Value)
 	}
-	for _, group := range fleettest.FreightRoute {
-		if !slices.ContainsFunc(stack.Frames, func(f api.Frame) bool { return f.Group == group && f.Gap == "" && len(f.Locals) > 0 }) {
-			return fmt.Errorf("its stack has no variables of %s", group)
-		}
-	}
-	return nil
-}
-
-// sendRequest reports nothing, since a request that fails before its breakpoint shows as a missing hit.
-func (e engineer) sendRequest(ctx context.Context, order int) {
-	body := fmt.Sprintf(`{"ID":%d,"Customer":%q,"Lane":1,"Weight":5,"Unit":"kg"}`, order, e.name)
-	request, err := http.NewRequestWithContext(context.WithoutCancel(ctx), http.MethodPost, "http://"+e.gateway+"/Freight", strings.NewReader(body))
-	if err != nil {
-		return
-	}
-	request.Header.Set(token.TagHeader, e.name)
-	reply, err := http.DefaultClient.Do(request)
-	if err == nil {
-		_, _ = io.Copy(io.Discard, reply.Body)
-		reply.Body.Close()
-	}
+	return stage.CheckFreightStack(stack.Frames)
 }

@@ -14,10 +14,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"lull.example/lull/bench/stage"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/fleettest"
-	"lull.example/lull/internal/home"
 )
 
 // settleTime lets the clock and the daemons get over what came before.
@@ -32,12 +31,8 @@ type result struct {
 	cpu          map[string]float64      // seconds, by kind of daemon
 }
 
-func (o options) measure(ctx context.Context, fleet *fleettest.Fleet) (*result, error) {
-	admin, err := home.Home(fleet.Home).Client()
-	if err != nil {
-		return nil, err
-	}
-	engineers, err := o.prepare(ctx, admin)
+func (o options) measure(ctx context.Context, fleet *stage.Stage) (*result, error) {
+	engineers, err := o.prepare(ctx, fleet)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +58,7 @@ func (o options) measure(ctx context.Context, fleet *fleettest.Fleet) (*result, 
 	for kind, seconds := range before.cpu {
 		r.cpu[kind] -= seconds
 	}
-	list, err := api.GetSnapshots.Call(ctx, admin, api.None{})
+	list, err := api.GetSnapshots.Call(ctx, fleet.Admin, api.None{})
 	for _, s := range list.Snapshots {
 		r.stored[s.Hit.ID] = s
 	}
@@ -71,20 +66,13 @@ func (o options) measure(ctx context.Context, fleet *fleettest.Fleet) (*result, 
 }
 
 // prepare hires the engineers, and takes one snapshot so that every build has been read.
-func (o options) prepare(ctx context.Context, admin *rpc.Client) ([]engineer, error) {
-	status, err := api.GetStatus.Call(ctx, admin, api.None{})
-	if err != nil {
-		return nil, err
-	}
-	gateway, err := findGateway(status.Processes)
-	if err != nil {
-		return nil, err
-	}
-	engineers := make([]engineer, o.users)
-	for i := range engineers {
-		if engineers[i], err = hire(ctx, admin, fmt.Sprint("user", i), gateway); err != nil {
+func (o options) prepare(ctx context.Context, fleet *stage.Stage) (engineers []engineer, _ error) {
+	for i := range o.users {
+		hired, err := o.hire(ctx, fleet, fmt.Sprint("user", i))
+		if err != nil {
 			return nil, err
 		}
+		engineers = append(engineers, hired)
 	}
 	time.Sleep(settleTime)
 	first := engineers[0].takeSnapshot(ctx)
@@ -99,7 +87,7 @@ type meters struct {
 	cpu map[string]float64
 }
 
-func readMeters(ctx context.Context, fleet *fleettest.Fleet) (meters, error) {
+func readMeters(ctx context.Context, fleet *stage.Stage) (meters, error) {
 	status, err := fleet.Status(ctx)
 	if err != nil {
 		return meters{}, err

@@ -11,9 +11,8 @@ import (
 
 // untestedBugs are the known issues that no test can show on demand.
 var untestedBugs = []string{
-	"breakpoint-delays-command",       // only a benchmark shows it
-	"lost-snapshot-spends-breakpoint", // its test has yet to be written
-	"rare-stores-lost",                // what is left is the shapes that nobody has met
+	"breakpoint-delays-command", // only a benchmark shows it
+	"rare-stores-lost",          // what is left is the shapes that nobody has met
 }
 
 // markedBugs returns the bugs that some test expects to show.

@@ -13,8 +13,20 @@ func breakpointsOf(u rig.User) []api.Breakpoint {
 	return rig.Ask[api.BreakpointList](u, "breakpoints").Breakpoints
 }
 
+func TestASnapshotIsTakenInAnotherUsersStep(t *testing.T) {
+	for name, flags := range map[string][]string{"running": {"--snapshot"}, "pausing": {"--snapshot", "--pause"}} {
+		t.Run(name, func(t *testing.T) {
+			b, _, _ := startRests(t)
+			bob := b.Invite("bob", api.RoleDebug)
+			bob.Do(append([]string{"break", "second", busyLine}, flags...)...)
+			b.Admin.Do("next")
+			awaitHit(bob, func(hit api.Hit) bool { return hit.Owner == "bob" && hit.Kept && !hit.LetGo }) // though the fleet has not run since
+		})
+	}
+}
+
 func TestAStepDoesNotUseUpAnotherUsersBreakpoint(t *testing.T) {
-	for name, flags := range map[string][]string{"stop": {"--times", "1"}, "snapshot": {"--snapshot"}, "record": {"--record", "1"}} {
+	for name, flags := range map[string][]string{"stop": {"--times", "1"}, "record": {"--record", "1"}} {
 		t.Run(name, func(t *testing.T) {
 			b, _, _ := startRests(t)
 			bob := b.Invite("bob", api.RoleDebug)

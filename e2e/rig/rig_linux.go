@@ -31,6 +31,8 @@ func Main(m *testing.M) {
 	bin = Must(os.MkdirTemp("", "lull-test"))
 	defer os.RemoveAll(bin)
 	Must(0, os.Chmod(bin, 0o755)) // some tests run them as another user
+	// Most programs here have no timeouts, and a busy machine must not decide whether their snapshots are in time.
+	Must(0, os.Setenv("LULL_SNAPSHOT_WAIT", "4s"))
 	m.Run()
 }
 

@@ -95,7 +95,7 @@ func TestConditionThatNeedsAReaderTooOftenIsSuspended(t *testing.T) {
 }
 
 func TestStopThatNoReaderCanTestIsListedLater(t *testing.T) {
-	for name, flags := range map[string][]string{"stop": nil, "counted": {"--times", "1"}, "snapshot": {"--snapshot"}} {
+	for name, flags := range map[string][]string{"stop": nil, "counted": {"--times", "1"}, "snapshot": {"--snapshot", "--pause"}} {
 		t.Run(name, func(t *testing.T) {
 			c := startCounters(t)
 			c.Admin.Do(append([]string{"break", "counter", "main.serve", "--if", needsReader}, flags...)...)

@@ -36,15 +36,20 @@ func startAtlas(t testing.TB, config fleettest.Config, routerMegabytes int) atla
 }
 
 func startCrowdedAtlas(t testing.TB, config fleettest.Config, routerMegabytes, idleGoroutines int) atlas {
-	config.Hosts = 2
+	config.Hosts = max(config.Hosts, 2)
 	a := atlas{Fleet: rig.Start(t, config)}
-	program := rig.Program(rig.Lull(), "e2e/snapshots/testdata/atlas", "--debug-main", "-trimpath")
 	for i, role := range []string{"front", "router", "ledger"} {
-		megabytes := map[string]int{"router": routerMegabytes}[role]
-		a.processes = append(a.processes, rig.Must(a.Hosts[i%2].Launch(role, role, program, role, a.Dir, fmt.Sprint(megabytes), fmt.Sprint(idleGoroutines))))
-		rig.Until(t, role+" listens", func() bool { return a.address(role) != "" })
+		a.processes = append(a.processes, a.launch(i%2, role, map[string]int{"router": routerMegabytes}[role], idleGoroutines))
 	}
 	return a
+}
+
+func (a atlas) launch(host int, role string, megabytes, idleGoroutines int) *fleettest.Process {
+	program := rig.Program(rig.Lull(), "e2e/snapshots/testdata/atlas", "--debug-main", "-trimpath")
+	rig.Check(a.T, os.RemoveAll(filepath.Join(a.Dir, role)))
+	process := rig.Must(a.Hosts[host].Launch(role, role, program, role, a.Dir, fmt.Sprint(megabytes), fmt.Sprint(idleGoroutines)))
+	rig.Until(a.T, role+" listens", func() bool { return a.address(role) != "" })
+	return process
 }
 
 func (a atlas) address(role string) string {
@@ -85,6 +90,12 @@ func awaitHits(u rig.User, breakpoint int) (hits []api.Hit) {
 		return len(hits) > 0
 	})
 	return hits
+}
+
+func awaitHit(u rig.User, breakpoint, index int) api.Hit {
+	u.T.Helper()
+	rig.Until(u.T, "the hit is listed", func() bool { return len(awaitHits(u, breakpoint)) > index })
+	return awaitHits(u, breakpoint)[index]
 }
 
 // awaitStored returns a hit once its snapshot is safe or has failed.

@@ -87,7 +87,7 @@ func BenchmarkTenServicesDeep(b *testing.B) {
 	fleet, fernhill := rig.StartFernhill(b, fleettest.Config{Hosts: 3})
 	c, s := fleet.Admin.API(), new(samples)
 	for b.Loop() {
-		about, stack := timeOne(b, c, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Snapshot: true}, func() {}, s)
+		about, stack := timeOne(b, c, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Snapshot: true, Pause: true}, func() {}, s)
 		if len(about.Processes) < len(fleettest.FreightRoute) || about.Hit.Note != "" || stack.Frames[len(stack.Frames)-1].Hop < len(fleettest.FreightRoute)-1 {
 			b.Errorf("the snapshot is not whole: %+v", about)
 		}
@@ -106,7 +106,7 @@ func BenchmarkHeap(b *testing.B) {
 			a, s := startAtlas(b, fleettest.Config{AgentArgs: []string{"--snapshot-memory", size.budget}}, size.megabytes), new(samples)
 			c := a.Admin.API()
 			for b.Loop() {
-				about, _ := timeOne(b, c, api.BreakpointSpec{Group: "router", Location: route, Snapshot: true}, func() { a.ask(1)() }, s)
+				about, _ := timeOne(b, c, api.BreakpointSpec{Group: "router", Location: route, Snapshot: true, Pause: true}, func() { a.ask(1)() }, s)
 				equal(b, "whether it is whole", about.Hit.Note == "", size.megabytes == 100 || size.budget == "2GB")
 			}
 			s.report(b)

@@ -89,7 +89,7 @@ func TestSnapshotsQueueAndNoneIsCutShort(t *testing.T) {
 	for i, u := range users {
 		crowd.Go(func() {
 			for len(asked[i]) < 2 || crowded.Err() == nil {
-				b, _ := fleettest.Ask[api.Breakpoint](t.Context(), u.Client, "break", "router", route, "--snapshot", "--if", fmt.Sprintf("start.Miles[0] == %d", i+1))
+				b, _ := fleettest.Ask[api.Breakpoint](t.Context(), u.Client, "break", "router", route, "--snapshot", "--pause", "--if", fmt.Sprintf("start.Miles[0] == %d", i+1))
 				asked[i] = append(asked[i], b.ID)
 				a.ask(i + 1)()
 			}

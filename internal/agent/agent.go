@@ -186,6 +186,7 @@ func (a *agent) open() (err error) {
 	a.parked.Pauses = a.pauses
 	a.lending = &lend.Lender{Members: &a.members, Parked: &a.parked, Pauses: a.pauses}
 	a.keeping = lend.NewCopies(a.ctx, *a.lending, a.config.SnapshotMemory, a.orders, a.governor)
+	a.hits.copies = a.keeping
 	a.steps = step.NewRunner(a.ctx, step.Config{
 		Members: &a.members, Parked: &a.parked, Pauses: a.pauses, Uplink: &a.uplink, Page: a.page, Plans: maker.Get, Describe: a.describeStep,
 	})

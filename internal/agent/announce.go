@@ -27,6 +27,9 @@ const (
 
 // stop stops the fleet for a hit that holds the host's clock, and lists it. Otherwise it says why not.
 func (a *hitService) stop(p *visit) (refusal string) {
+	if p.glance != nil {
+		return p.glance.keep()
+	}
 	if a.steps.FleetRuns() {
 		p.record.LetGo = true
 		return hostapi.StepNote
@@ -38,10 +41,8 @@ func (a *hitService) stop(p *visit) (refusal string) {
 	if err != nil { // a reader may yet make sense of it
 		traced = new(image.Image)
 	}
-	p.record.Kind, p.record.Goroutine = api.HitStop, traced.Goroutine
-	if p.record.Trace == "" {
-		p.record.Trace = a.traceIn(traced, p.Thread)
-	}
+	p.record.Kind = api.HitStop
+	p.noteRequest(traced)
 	ruling, err := uplink.Insist(p.Context(), &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: p.record, At: p.At(), Origin: originOf(traced.Chain)})
 	switch {
 	case err == nil && ruling.Pause == 0:
@@ -63,6 +64,12 @@ func (a *hitService) stop(p *visit) (refusal string) {
 		}
 	}
 	return ""
+}
+
+func (p *visit) noteRequest(traced *image.Image) {
+	if p.record.Goroutine = traced.Goroutine; p.record.Trace == "" {
+		p.record.Trace = p.hits.traceIn(traced, p.Thread)
+	}
 }
 
 // stopFor stops the fleet for a pass, for at most some time unless the coordinator then shows it.
@@ -100,10 +107,9 @@ func (a *hitService) withOutcome(record hostapi.HitRecord, method rpc.Method[str
 		taken, err = await()
 	}
 	if err != nil {
-		taken.Note = "the coordinator did not say whether its snapshot was kept"
+		taken = hostapi.Taken{LetGo: true, Note: "the coordinator did not say whether its snapshot was kept"}
 	}
-	record.Note, record.Skipped, record.Storing, record.LetGo = taken.Note, !taken.Kept, taken.Storing, taken.LetGo
-	return record
+	return taken.Of(record)
 }
 
 // recordStop gives a stop the images of its stack, so that it can be read after its pause.

@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 
-	"lull.example/lull/internal/agent/lend"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -29,7 +28,7 @@ func (a armingHost) Prepare(request hostapi.ApplyRequest, added []hostapi.Intent
 	return release
 }
 
-func (a armingHost) ExpectSnapshots() { a.keeping.Warm(lend.WarmPatience) }
+func (a armingHost) ExpectSnapshots() { a.keeping.Expect() }
 
 func (a armingHost) FlushHits(ctx context.Context, match func(breakpoint int) bool) {
 	a.hits.flushHits(ctx, match)

@@ -31,4 +31,11 @@ func (a *agent) dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.
 	return a.keeping.Dump(ctx, request)
 }
 
+func (a *agent) glance(ctx context.Context, request hostapi.DumpRequest) (hostapi.Glanced, error) {
+	if !request.HasBuild {
+		a.keepBuildOf(request.Incarnation)
+	}
+	return a.keeping.Glance(ctx, request)
+}
+
 func (a *agent) neededBuilds() ([]string, error) { return store.Read(a.db, hitlog.Builds) }

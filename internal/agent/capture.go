@@ -159,15 +159,20 @@ type callerSearch struct {
 
 // traced delays a request's reply. Unless a test may yet dismiss the pass, the callers are copied while its own process is.
 func (c *callerSearch) traced(chain token.Chain) {
+	c.holdReply(chain)
+	if !c.pass.state.NeedsVerdict() && c.pass.isOwn(chain) {
+		go c.above(chain)()
+	}
+}
+
+func (c *callerSearch) holdReply(chain token.Chain) {
 	m := c.pass.Member
 	if records, err := m.Local.CallRecords(m.Local); err == nil && !chain.Token.Caller.IsZero() && c.pass.isOwn(chain) {
 		c.inTime.Store(false)
 		_ = records.HoldReply(m.Local, chain.Request) // without it, the callers may have returned
 		c.inTime.Store(m.Traps.IsParked(c.pass.Hit))
 	}
-	if c.held = append(c.held, chain.Request); !c.pass.state.NeedsVerdict() && c.pass.isOwn(chain) {
-		go c.above(chain)()
-	}
+	c.held = append(c.held, chain.Request)
 }
 
 func (c *callerSearch) above(chain token.Chain) func() []image.Part {

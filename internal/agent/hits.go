@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"lull.example/lull/internal/agent/governor"
+	"lull.example/lull/internal/agent/lend"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/agent/unread"
@@ -22,6 +23,8 @@ type hitService struct {
 	scanning    sync.Mutex   // one reader of the rings at a time
 	listingRuns sync.Mutex   // so that no run is forgotten on its way to the outbox
 	lastHits    atomic.Int64 // when a ring last had hits, in real time
+	copies      *lend.Copies
+	glanceTime  timeShare
 	lacks       lacks
 	ahead       ahead
 	senders     senderCopies
@@ -71,7 +74,8 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit) {
 	if intent.Log != "" && hit.Outcome != trap.Held {
 		v.asking, v.listing = m.Asking.Take(), m.Listing.Take()
 	}
-	isSnapshot := intent.Keeps() && hit.Outcome == trap.Held // whose work is done in its pause
+	v.glance, v.whyNoGlance = a.admitGlance(v)
+	isSnapshot := v.glance != nil || intent.Keeps() && hit.Outcome == trap.Held // which has limits of its own
 	if hit.Marks&trap.Faulted == 0 && !isSnapshot {
 		a.governor.Passed(v.account(), governor.Seat{PID: m.PID, Number: hit.Seat(), TurnedAway: hit.Outcome == trap.Overloaded}, v.age())
 	}

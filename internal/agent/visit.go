@@ -42,6 +42,10 @@ type visit struct {
 	needs  image.Needs
 	stacks *image.Image // see copyStacks
 	part   image.Part   // its own process, once it is copied
+
+	glance      *glance // nil unless it may yet be a snapshot with no pause
+	whyNoGlance string
+	failsAlways bool // its snapshot has failed, as the next pass's would
 }
 
 // begin sees a pass through. The plan is nil if the process has gone, and none was kept.
@@ -67,12 +71,14 @@ func (v *visit) begin(plan *hostapi.Plan) {
 		v.test = ""
 	}
 	v.state = pass.Arrive(pass.Arrival{
-		Holds: v.Outcome == trap.Held, Untested: v.test != "", Counts: v.intent.Counts(),
+		Holds: v.Outcome == trap.Held || v.glance != nil, Untested: v.test != "", Counts: v.intent.Counts(),
 		Selects: v.intent.Selects() && v.Marks&trap.Own == 0, Handles: v.Marks&trap.InHandler != 0, Vouched: v.Marks&trap.InContext != 0,
 	})
 	if why := v.whyUnreadable(plan); why != "" {
 		v.state.Unreadable(why)
-	} else if v.intent.Stops() && v.Outcome != trap.Held {
+	} else if v.whyNoGlance != "" {
+		v.state.Refused(v.whyNoGlance)
+	} else if v.intent.Stops() && !v.state.Holds() {
 		v.state.Refused(pause.ErrStopsOff.Error())
 	}
 	v.noteError()
@@ -109,13 +115,14 @@ func (v *visit) run() {
 		if v.state.Qualifies() && v.Outcome.Parks() {
 			v.Member.Traps.Mark(v.Hit, trap.Met|trap.Own) // a second test might fail, or find a variable changed
 		}
+		v.endSpentGlance()
 		switch v.state.Next() {
 		case pass.Trace:
 			v.trace()
 		case pass.Count:
 			v.count()
 		case pass.Test:
-			if !v.testInHold() {
+			if v.glance != nil || !v.testInHold() {
 				v.testInPause()
 			}
 		case pass.Stop:
@@ -182,7 +189,8 @@ func (v *visit) isOwn(chain token.Chain) bool { return chain.IsFor(v.intent.Sele
 func (v *visit) count() {
 	switch {
 	case v.state.Holds():
-		v.countWithin(v.Context())
+		defer v.glance.startSoon(true)()
+		v.countWithin(v.verdictContext())
 	case v.intent.Location == api.AtError && v.intent.Times > 0:
 		v.countError()
 	default:
@@ -228,10 +236,11 @@ func (v *visit) testInHold() bool {
 }
 
 // testInPause has a reader evaluate a stop's condition. The fleet stops meanwhile,
-// since the thread may hold a lock that other hosts are timing.
+// since the thread may hold a lock that other hosts are timing. A glance is taken instead, if the reader is slow.
 func (v *visit) testInPause() {
 	a, options := v.hits, v.copyOptions()
-	options.Frozen = !a.steps.FleetRuns() && a.stopFor(v, pause.TestLimit) == nil && a.pauses.StopsSoon(v.Member)
+	defer v.glance.startSoon(false)()
+	options.Frozen = v.glance == nil && !a.steps.FleetRuns() && a.stopFor(v, pause.TestLimit) == nil && a.pauses.StopsSoon(v.Member)
 	for attempt := 1; ; attempt++ {
 		m, err := v.Member.CopyHit(v.Hit, options)
 		if err != nil {
@@ -241,7 +250,7 @@ func (v *visit) testInPause() {
 		v.part = a.partOf(v.Member, m)
 		question := v.question(v.part, true)
 		question.Holds = true
-		reading, err := a.readPass(v.Context(), question)
+		reading, err := a.readPass(v.verdictContext(), question)
 		if err != nil {
 			v.state.Refused("no reader answered in time to test its condition")
 			return
@@ -318,9 +327,15 @@ func (v *visit) Stored(err error) {
 
 // finalRecord says what the hit lacks, and why it did not stop the fleet.
 func (v *visit) finalRecord() hostapi.HitRecord {
-	record := v.record
+	record, lack := v.record, "it did not stop the fleet"
+	if v.intent.Keeps() && !v.failsAlways && v.Outcome != trap.Forked { // so the next pass takes its place
+		record.LetGo = true
+	}
+	if !v.intent.Stops() {
+		lack = "it has no snapshot"
+	}
 	if refusal := v.state.Refusal(); refusal != "" && !record.Uncounted {
-		record.Note = "it did not stop the fleet, because " + refusal
+		record.Note = lack + ", because " + refusal
 	}
 	return record.WithUnread(v.state.Unread())
 }

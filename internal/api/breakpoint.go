@@ -25,8 +25,10 @@ type BreakpointSpec struct {
 	Capture bool `json:"capture,omitempty"`
 	// CaptureSize is how many bytes to copy of what each process's frames reach. Zero means the default.
 	CaptureSize int `json:"capture_size,omitempty"`
-	// Snapshot stops the fleet only while the request's processes are copied. Times is then 1 unless it is set.
+	// Snapshot copies the request's processes. Times is then 1 unless it is set.
 	Snapshot bool `json:"snapshot,omitempty"`
+	// Pause stops the fleet for that. The coordinator sets it for a group whose members cannot be copied as they run.
+	Pause bool `json:"pause,omitempty"`
 	// Record adds so many steps to the snapshot, which go into calls with Into.
 	Record int  `json:"record,omitempty"`
 	Into   bool `json:"into,omitempty"`
@@ -50,7 +52,9 @@ type BreakpointSpec struct {
 }
 
 // Stops reports whether a hit stops the fleet.
-func (s BreakpointSpec) Stops() bool { return !s.Capture && s.Log == "" }
+func (s BreakpointSpec) Stops() bool {
+	return !s.Capture && s.Log == "" && (!s.Snapshot || s.Pause || s.Record > 0)
+}
 
 // Keeps reports whether a hit is kept as a snapshot, so that its stop waits for nobody.
 func (s BreakpointSpec) Keeps() bool { return s.Snapshot || s.Record > 0 }
@@ -180,7 +184,7 @@ type Hit struct {
 	Place int `json:"place,omitempty"`
 	// Note says why the hit did not stop the fleet, or has no stack, or what its snapshot lacks.
 	Note string `json:"note,omitempty"`
-	// LetGo says that a stop, snapshot or record gave way to other work on the fleet, as its Note says. It does not use up its breakpoint's Times.
+	// LetGo says that a stop, snapshot or record gave way to other work on the fleet, or was lost to a fault, as its Note says. It does not use up its breakpoint's Times.
 	LetGo bool `json:"let_go,omitempty"`
 	// Warning says why the hit may not have met its condition after all.
 	Warning string `json:"warning,omitempty"`

@@ -25,7 +25,9 @@ type Snapshot struct {
 	Processes []string `json:"processes"`
 	Builds    []string `json:"builds"`
 	Bytes     int64    `json:"bytes"` // on the coordinator's disk
-	// HeldMS is the real time from the announcement of its hit until every host ran again. It is 0 for a kept stop.
+	// Paused says that its processes were copied in one pause. Otherwise each is of its own moment, while the request waited.
+	Paused bool `json:"paused"`
+	// HeldMS is the real time from the announcement of its hit until every host ran again. It is 0 for a kept stop, and if the fleet ran.
 	HeldMS  float64   `json:"held_ms"`
 	Expires time.Time `json:"expires"`
 }

@@ -29,6 +29,7 @@ import (
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/hostapi"
 )
 
 const (
@@ -54,6 +55,8 @@ type Config struct {
 	Recover bool
 	// TightestTimeout is the fleet's shortest election timeout, which sets how far clocks may differ.
 	TightestTimeout time.Duration
+	// SnapshotWait is how long a request may wait for its snapshot while the clock runs. Zero means four fifths of the tightest timeout.
+	SnapshotWait time.Duration
 	// StepWallClock repays 15 minutes of lag in under an hour, not six. It is off because a program that compares its wall clock with
 	// its monotonic one notices. Turn it on if certificates from outside matter more than that. See journal/repaying-lag.md.
 	StepWallClock bool
@@ -70,6 +73,10 @@ type Config struct {
 	Saved bool
 	// Reader, if it is set, has the arguments with which this program runs a reader beside the coordinator.
 	Reader []string
+}
+
+func (c Config) snapshotWait() time.Duration {
+	return cmp.Or(c.SnapshotWait, c.TightestTimeout/5*4, hostapi.DefaultSnapshotWait)
 }
 
 // lead runs the coordinator until leading ends, with the term or at shutdown. To all its parts, losing the lead is a restart.
@@ -215,7 +222,8 @@ func (c *coordinator) endWhatIsDue(ctx context.Context) {
 	c.breakpoints.ExpireBreakpoints()
 }
 
-func (c *coordinator) tidyDisk(context.Context) {
+func (c *coordinator) tidyDisk(ctx context.Context) {
+	c.taking.SettleAbandoned(ctx)
 	c.breakpoints.ClearFinished()
 	c.breakpoints.FollowRoster()
 	c.snapshots.Expire(time.Now())

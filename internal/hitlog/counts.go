@@ -53,6 +53,8 @@ type Tally struct {
 	Skipped  int `json:"skipped"`
 	// LetGo is how many of the hits were.
 	LetGo int `json:"let_go,omitempty"`
+	// Storing is how many have snapshots that may yet be lost.
+	Storing int `json:"storing,omitempty"`
 	// Undecided passes are in none of the other counts.
 	Undecided int `json:"undecided,omitempty"`
 }
@@ -71,6 +73,7 @@ func (t *Tally) add(record *Record, times int) {
 	if record.Verdict != Unmet {
 		t.Hits += times
 		t.LetGo += times * count(record.LetGo)
+		t.Storing = max(0, t.Storing+times*count(record.Storing))
 		t.Skipped += times * count(record.Skipped)
 	}
 }

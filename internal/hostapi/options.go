@@ -22,7 +22,9 @@ func CheckOptions(spec api.BreakpointSpec) error {
 		return rpc.Errorf(rpc.Invalid, "a breakpoint lasts at most %v", maxBreakpointLife)
 	case spec.CaptureSize != 0 && (spec.CaptureSize < image.MinSize || spec.CaptureSize > image.MaxSize):
 		return rpc.Errorf(rpc.Invalid, "a capture's size is from %d KiB to %d MiB for each process", image.MinSize>>10, image.MaxSize>>20)
-	case spec.Keeps() && !spec.Stops():
+	case spec.Pause && !spec.Keeps():
+		return rpc.Errorf(rpc.Invalid, "--pause is for a snapshot; add --snapshot")
+	case spec.Keeps() && (spec.Capture || spec.Log != ""):
 		return rpc.Errorf(rpc.Invalid, "a breakpoint either takes snapshots, captures or logs; set two for both")
 	case spec.Record < 0 || spec.Record > api.MaxRecord:
 		return rpc.Errorf(rpc.Invalid, "a record has from 1 to %d steps", api.MaxRecord)

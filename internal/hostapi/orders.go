@@ -1,6 +1,7 @@
 package hostapi
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"net/netip"
@@ -53,7 +54,20 @@ type Intent struct {
 	Ticket int `json:"ticket,omitempty"`
 	// Pick is what requests carry in place of its Header, Query and Baggage.
 	Pick token.Pick `json:"pick,omitempty"`
+	// Wait is the fleet's SnapshotWait when it was set, or 0.
+	Wait time.Duration `json:"wait,omitempty"`
+	// Spent says that it has had all its hits, and is only Disabled in case one of their snapshots is lost before it is stored.
+	Spent bool `json:"spent,omitempty"`
 }
+
+// DefaultSnapshotWait goes with the default tightest timeout, of 100 ms.
+const DefaultSnapshotWait = 80 * time.Millisecond
+
+// SnapshotWait is how long a request may wait for its snapshot while the clock runs.
+func (i Intent) SnapshotWait() time.Duration { return cmp.Or(i.Wait, DefaultSnapshotWait) }
+
+// ParkLimit is the part of that which its thread may spend at the breakpoint, where it may hold a lock. After that only the reply waits.
+func (i Intent) ParkLimit() time.Duration { return i.SnapshotWait() / 2 }
 
 // Covers reports whether the intent is meant for members of a group.
 func (i Intent) Covers(group string) bool { return i.Group == group || i.Group == api.AnyGroup }

@@ -33,6 +33,44 @@ var (
 	AwaitStored = rpc.NewMethod[string, Taken]("host/await-stored")
 )
 
+// Calls that make a snapshot while the fleet runs.
+var (
+	// CheckGlance, from the coordinator, says why a glance at some member of a new breakpoint's group would not be whole.
+	CheckGlance = rpc.NewMethod[Intent, string]("agent/check-glance")
+	// Glance, from the coordinator, keeps a process as it is now, under a name. Dump, RenewDump and DropDump take that name.
+	Glance = rpc.NewMethod[DumpRequest, Glanced]("agent/glance")
+	// LinksAbove returns the links above a caller, as far as its host can follow them by itself.
+	LinksAbove = rpc.NewMethod[token.Link, []token.Link]("agent/links-above")
+	// SurveyRunning is Survey for a caller that is not frozen.
+	SurveyRunning = rpc.NewMethod[token.Link, Surveyed]("agent/survey-running")
+	// Sight, from the agent of a pass, returns once the request's other processes have been glanced at.
+	Sight = rpc.NewMethod[Sighting, api.None]("host/sight")
+	// KeepSighting then makes a snapshot of them, or drops them.
+	KeepSighting = rpc.NewMethod[SightingVerdict, api.None]("host/keep-sighting")
+)
+
+// A Sighting is a pass that may be a snapshot's hit. Its agent glances at its process, under its name.
+type Sighting struct {
+	Name string `json:"name"`
+	At   Start  `json:"at"`
+	Surveyed
+}
+
+// A SightingVerdict says what has come of a Sighting.
+type SightingVerdict struct {
+	Name string   `json:"name"`
+	Hit  *api.Hit `json:"hit,omitempty"` // nil if it is not to be kept
+	// IsInTime says that the request had not been answered when Sight returned.
+	IsInTime bool `json:"is_in_time,omitempty"`
+}
+
+// Glanced answers a Glance.
+type Glanced struct {
+	Surveyed
+	// Returned says that the start's call was over.
+	Returned bool `json:"returned,omitempty"`
+}
+
 // DumpLife is how long a host keeps a copy that nobody asks for.
 const DumpLife = 20 * time.Second
 
@@ -45,6 +83,7 @@ type Surveyed struct {
 // DumpRequest names a process by where the request is in it.
 type DumpRequest struct {
 	Start
+	G          uint64   `json:"g,omitempty"`          // the address of its goroutine, if the start has neither a hit nor a link
 	Goroutines []uint64 `json:"goroutines,omitempty"` // the addresses of more that work for it
 	Name       string   `json:"name"`
 	// Request is the same for the copies of one request at one moment, and Taker for all that one coordinator asks for.
@@ -57,6 +96,8 @@ type DumpRequest struct {
 	// Wait is how long the copy may wait for room in its host's buffer. After that, TakeAnyRoom lets it be partial.
 	Wait        time.Duration `json:"wait,omitempty"`
 	TakeAnyRoom bool          `json:"take_any_room,omitempty"`
+	// IsGlanced says that the copy is to be made from the glance with its name.
+	IsGlanced bool `json:"is_glanced,omitempty"`
 	// ReadSoon says that the copy may be read before it is stored.
 	ReadSoon bool `json:"read_soon,omitempty"`
 }
@@ -97,4 +138,10 @@ type Taken struct {
 	Note  string `json:"note,omitempty"`
 	// Storing says that it is not safe yet, so the other fields may still change.
 	Storing bool `json:"storing,omitempty"`
+}
+
+// Of returns a hit's record with this outcome.
+func (t Taken) Of(record HitRecord) HitRecord {
+	record.Note, record.Skipped, record.Storing, record.LetGo = t.Note, !t.Kept, t.Storing, t.LetGo
+	return record
 }

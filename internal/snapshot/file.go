@@ -55,6 +55,8 @@ type Moment struct {
 	Callers []token.Link `json:"callers,omitempty"`
 	// Unasked says that some host could not be asked whether it worked for the request.
 	Unasked bool `json:"unasked,omitempty"`
+	// Running says that the fleet was not paused, so each process is of its own moment.
+	Running bool `json:"running,omitempty"`
 }
 
 // A Member is one of the request's processes.

@@ -81,7 +81,7 @@ func (c *Copy) Parked() []Thread {
 // Frozen implements Process.
 func (c *Copy) Frozen() (threads []Frozen, _ error) {
 	for _, copied := range c.Busy {
-		threads = append(threads, Frozen{registersOf(copied), copied.InKernel})
+		threads = append(threads, Frozen{Registers: registersOf(copied), InKernel: copied.InKernel})
 	}
 	return threads, nil
 }

@@ -258,6 +258,19 @@ func (p *Local) Frozen() ([]Frozen, error) {
 	if err != nil {
 		return nil, ErrRunning
 	}
+	return frozenOf(threads), nil
+}
+
+// Glance is the freezer's. It also returns the threads as Frozen does.
+func (p *Local) Glance(pages []uint64, fork bool) (freeze.Glimpse, []Frozen, error) {
+	glimpse, err := p.freezer.Glance(freeze.GlanceRequest{PID: p.pid, Pages: pages, Fork: fork})
+	if p.Exited() { // or has run another program
+		return freeze.Glimpse{}, nil, ErrExited
+	}
+	return glimpse, append(frozenOf(glimpse.Threads), Frozen{Unseen: true}), err
+}
+
+func frozenOf(threads []freeze.Thread) []Frozen {
 	frozen := make([]Frozen, len(threads))
 	for i, t := range threads {
 		r := t.Regs
@@ -267,16 +280,10 @@ func (p *Local) Frozen() ([]Frozen, error) {
 		if t.Trapped {
 			regs.PC--
 		}
-		if !t.InKernel {
-			state, err := p.freezer.XState(p.pid, t.TID)
-			if err != nil {
-				return nil, err
-			}
-			copy(regs.Float[:], state)
-		}
-		frozen[i] = Frozen{regs, t.InKernel}
+		copy(regs.Float[:], t.Float)
+		frozen[i] = Frozen{Registers: regs, InKernel: t.InKernel}
 	}
-	return frozen, nil
+	return frozen
 }
 
 // Original implements Process.

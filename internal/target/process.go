@@ -81,4 +81,6 @@ type Frozen struct {
 	Registers trap.Registers `json:"registers"`
 	// InKernel means that only the PC and the stack pointer are known.
 	InKernel bool `json:"in_kernel,omitempty"`
+	// Unseen stands for any number of threads that were not stopped, and has no registers.
+	Unseen bool `json:",omitempty"`
 }

@@ -16,6 +16,11 @@ func (p *Process) holdAddr(r Request) uint64 {
 // that write the reply wait. Both are harmless once the request has ended.
 func (p *Process) HoldReply(mem io.WriterAt, r Request) error { return p.setHold(mem, r, r.ID) }
 
+// HoldRepliesUntil lets the waits that begin from now on last until a time of the process's monotonic clock.
+func (p *Process) HoldRepliesUntil(mem io.WriterAt, until int64) error {
+	return writeWord(mem, p.coreAddr+uint64(unsafe.Offsetof(abi.LullCore{}.HoldUntil)), uint64(until))
+}
+
 // IsReplyHeld reports whether a HoldReply has neither been ended nor run out.
 func (p *Process) IsReplyHeld(r Request) bool {
 	if r == (Request{}) {

@@ -13,6 +13,6 @@ A queued stop that is dropped by `continue --force` or a lapse gets a note too, 
 - Refusing a step while others' stops are queued. With 30 users the queue is rarely empty.
 - Stopping the fleet for the other user, and going on with the step afterward. Agents and readers end a step after a minute of real time.
 
-**Left.** The request that came during the step is only captured, so a `--mine` request must be sent again.
+**Left.** The request that came during the step is only captured, so a `--mine` request must be sent again. A snapshot [needs no pause](../snapshot-forks.md), and is taken all the same.
 
 **Tests.** `TestAStepDoesNotUseUpAnotherUsersBreakpoint` and `TestAQueuedStopThatAStepLetsGoComesAgain` in e2e/holds.

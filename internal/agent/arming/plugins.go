@@ -3,6 +3,7 @@ package arming
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
@@ -23,7 +24,7 @@ func (a *Armer) WatchPlugins(m *members.Member) {
 	if pc == 0 {
 		return
 	}
-	err := m.Traps.Arm(trap.Breakpoint{ID: members.PluginTrap, Places: []trap.Place{{PC: pc}}, Mode: trap.Capture, Transient: true, Patient: true})
+	err := m.Traps.Arm(trap.Breakpoint{ID: members.PluginTrap, Places: []trap.Place{{PC: pc}}, Mode: trap.Capture, Transient: true, Waits: math.MaxUint8})
 	if err != nil && !errors.Is(err, trap.ErrExited) {
 		slog.Warn("plugins of this process will not be read", "process", m.Name, "error", err)
 	}

@@ -15,24 +15,22 @@ import (
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
-	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/snapshot/dump"
 	"lull.example/lull/internal/target"
-	"lull.example/lull/internal/token"
 )
 
 const (
-	// WarmPatience is how long setting a breakpoint waits for the buffer to be touched.
-	WarmPatience = 300 * time.Millisecond
-	// rootsSize is what a partial copy takes by the types of the request's variables, before it goes by guesses.
-	rootsSize = 512 << 10
+	// warmPeriod is how often a host makes ready for snapshots, while some breakpoint takes them.
+	warmPeriod = 2 * time.Second
+	// warmPatience is how long setting a breakpoint waits for the buffer to be touched.
+	warmPatience = 300 * time.Millisecond
 	// aheadSize bounds what is picked out for the first reading of a copy's stack.
 	aheadSize = 256 << 10
 )
 
-// A Copies copies frozen members, and keeps the copies until they have been fetched.
+// A Copies copies members, and keeps the copies until they have been fetched.
 type Copies struct {
 	Lender
 	ctx      context.Context
@@ -40,6 +38,8 @@ type Copies struct {
 	governor *governor.Governor
 	buffer   *dump.Buffer
 	leases   leases
+	glances  glances
+	fitness  fitnesses
 	sending  pace
 
 	mu    sync.Mutex
@@ -67,8 +67,19 @@ func NewCopies(ctx context.Context, from Lender, memory int, current *orders.Cop
 	}
 }
 
-// Warm touches as much of the buffer as a deep request could need, while some breakpoint takes snapshots.
-func (a *Copies) Warm(patience time.Duration) {
+// Expect makes ready for the snapshots of a new breakpoint. Only a copy in a pause is worth waiting for the buffer.
+func (a *Copies) Expect() {
+	var patience time.Duration
+	for _, intent := range a.orders.Get().Intents.ByID {
+		if intent.Keeps() && intent.CanStop() {
+			patience = warmPatience
+		}
+	}
+	a.warm(patience)
+}
+
+// warm touches as much of the buffer as a deep request could need, while some breakpoint takes snapshots.
+func (a *Copies) warm(patience time.Duration) {
 	const deepRequest = 10
 	wanted := false
 	for _, intent := range a.orders.Get().Intents.ByID {
@@ -80,6 +91,9 @@ func (a *Copies) Warm(patience time.Duration) {
 	var sizes []int
 	for _, m := range a.Members.Living() {
 		sizes = append(sizes, proc.Written(m.PID))
+		if m.Local != nil && (patience == warmPeriod || len(sizes) <= deepRequest) {
+			a.fitness.of(m, time.Second)
+		}
 	}
 	slices.Sort(sizes)
 	total := 0
@@ -92,8 +106,7 @@ func (a *Copies) Warm(patience time.Duration) {
 }
 
 func (a *Copies) KeepWarm() error {
-	const period = 2 * time.Second
-	for ticks := time.Tick(period); ; a.Warm(period) {
+	for ticks := time.Tick(warmPeriod); ; a.warm(warmPeriod) {
 		select {
 		case <-ticks:
 		case <-a.ctx.Done():
@@ -102,67 +115,30 @@ func (a *Copies) KeepWarm() error {
 	}
 }
 
-// imageAt copies the goroutines at a start, and what they reach.
-func (a *Copies) imageAt(m *members.Member, start hostapi.Start, options copier.Options) (*image.Image, error) {
-	p, err := m.Copier()
-	if err != nil {
-		return nil, err
+// threadOf returns the thread of a start's hit, or nil if it has no hit.
+func (a *Copies) threadOf(m *members.Member, start hostapi.Start) (*target.Thread, error) {
+	if start.Hit == 0 {
+		return nil, nil //nolint:nilnil // as above
 	}
-	if !start.Link.IsZero() {
-		return p.Link(start.Link, options)
+	p := a.Parked.Find(m, start.Hit)
+	if p == nil {
+		return nil, trap.ErrNotParked
 	}
-	if thread := a.Parked.Find(m, start.Hit); thread != nil {
-		return p.Hit(thread.Hit, options)
-	}
-	return nil, trap.ErrNotParked
-}
-
-func (a *Copies) Survey(ctx context.Context, start hostapi.Start) (hostapi.Surveyed, error) {
-	return members.Read(a.Members, start.Incarnation, func(m *members.Member) (found hostapi.Surveyed, _ error) {
-		if _, err := a.Pauses.AwaitFrozen(ctx, m); err != nil {
-			return found, err
-		}
-		records, err := m.Local.CallRecords(m.Local)
-		if err != nil {
-			return found, err
-		}
-		var chains []token.Chain
-		if !start.Link.IsZero() {
-			chain, err := records.Resolve(start.Link)
-			if chains = append(chains, chain); err != nil {
-				return found, err
-			}
-		} else if traced, err := a.imageAt(m, start, copier.Options{StacksOnly: true, Frozen: true}); err != nil {
-			return found, err
-		} else if chains = append(chains, traced.Chain); traced.Unproven != nil { // only a reader can tell which is right
-			chains = append(chains, *traced.Unproven)
-		}
-		for _, chain := range chains {
-			if found.Callers = append(found.Callers, chain.Token.Caller, chain.Token.Above); len(chain.Goroutines) > 0 {
-				activities, _ := records.Related(chain.Goroutines[len(chain.Goroutines)-1].Addr) // a reading of the tree fails likewise
-				for _, activity := range activities {
-					found.Calls = append(found.Calls, activity.Call)
-				}
-			}
-		}
-		return found, nil
-	})
+	thread, err := m.Local.Thread(p.Hit)
+	return &thread, err
 }
 
 func (a *Copies) Dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
 	a.leases.serve(request.Taker)
+	if request.IsGlanced {
+		return a.dumpGlanced(request)
+	}
 	var hit *target.Thread
 	moment, err := members.Read(a.Members, request.Incarnation, func(m *members.Member) (uint64, error) {
 		moment, err := a.Pauses.AwaitFrozen(ctx, m)
-		if err != nil || request.Hit == 0 {
-			return moment, err
+		if err == nil {
+			hit, err = a.threadOf(m, request.Start)
 		}
-		p := a.Parked.Find(m, request.Hit)
-		if p == nil {
-			return 0, trap.ErrNotParked
-		}
-		thread, err := m.Local.Thread(p.Hit)
-		hit = &thread
 		return moment, err
 	})
 	if err != nil {
@@ -175,30 +151,28 @@ func (a *Copies) Dump(ctx context.Context, request hostapi.DumpRequest) (hostapi
 			return hostapi.Dumped{Unchanged: true, Hit: hit}, nil
 		}
 	}
-	create := func() (*dump.Copy, error) {
-		return during(a.Members, at, func(m *members.Member) (*dump.Copy, error) { return a.copyMember(m, request, last) })
-	}
 	var ahead hostapi.View
 	var looking sync.WaitGroup
 	if request.ReadSoon {
 		looking.Go(func() { ahead, _ = a.Look(ctx, hostapi.LookRequest{Start: request.Start, Follow: aheadSize}) }) // it only saves round trips
 	}
-	c, isOwn, err := a.leases.lend(request.Name, at, request.Record == "", create)
-	if !isOwn && (err != nil || c.Lacks != "") { // it was made for another request, which chose its part and its wait
-		c, _, err = a.leases.lend(request.Name, at, err != nil, create)
-	}
+	c, err := a.leases.lendBest(request, at, func() (*dump.Copy, error) {
+		return during(a.Members, at, func(m *members.Member) (*dump.Copy, error) { return a.copyMember(m, request, last) })
+	})
 	looking.Wait()
-	if err != nil {
-		a.leases.drop(request.Name)
-	}
-	if errors.Is(err, dump.ErrNoRoom) && !request.TakeAnyRoom {
-		return hostapi.Dumped{NoRoom: true}, nil
-	} else if err != nil {
-		return hostapi.Dumped{}, err
-	}
 	a.leases.setAhead(request.Name, ahead.Memory)
-	if request.Record != "" {
+	if err == nil && request.Record != "" {
 		a.setBase(key, &base{Copy: c, moment: moment})
+	}
+	return a.dumped(request, c, hit, err)
+}
+
+func (a *Copies) dumped(request hostapi.DumpRequest, c *dump.Copy, hit *target.Thread, err error) (hostapi.Dumped, error) {
+	switch {
+	case errors.Is(err, dump.ErrNoRoom) && !request.TakeAnyRoom:
+		return hostapi.Dumped{NoRoom: true}, nil
+	case err != nil:
+		return hostapi.Dumped{}, err
 	}
 	return hostapi.Dumped{Build: c.Identity.Build, Lacks: c.Lacks, Hit: hit, Crowded: a.buffer.Crowded()}, nil
 }
@@ -207,11 +181,20 @@ func (a *Copies) copyMember(m *members.Member, request hostapi.DumpRequest, last
 	var rest snapshot.Dump
 	var reads errgroup.Group
 	reads.Go(func() (err error) {
-		rest.Parked, rest.Detours = m.Local.Parked(), m.Local.Detours()
+		rest.Identity, rest.Parked, rest.Detours = m.Local.IdentityNow(), m.Local.Parked(), m.Local.Detours()
 		rest.Threads, err = m.Local.Frozen()
 		return err
 	})
-	source := dump.Source{PID: m.PID, Memory: m.Local, Roots: func() []image.Range { return a.rootsOf(m, request) }}
+	source, options := sourceOf(m), optionsOf(request)
+	source.Roots, options.Base = func() []image.Range { return a.rootsOf(m, request, true) }, last
+	c, err := a.buffer.Copy(source, options)
+	err = errors.Join(err, reads.Wait())
+	a.complete(c, rest)
+	return c, err
+}
+
+func sourceOf(m *members.Member) dump.Source {
+	source := dump.Source{PID: m.PID, Memory: m.Local}
 	if p, err := m.Copier(); err == nil {
 		source.Goroutines, source.Runtime = p.Goroutines, p.Tables()
 	}
@@ -220,47 +203,19 @@ func (a *Copies) copyMember(m *members.Member, request hostapi.DumpRequest, last
 			source.Assigned = append(source.Assigned, image.Range{Addr: addr, Size: size})
 		})
 	}
-	c, err := a.buffer.Copy(source, dump.Options{
-		Request: request.Request, Wait: request.Wait, TakeAnyRoom: request.TakeAnyRoom, ForSteps: request.Record != "", Base: last,
-	})
-	if err = errors.Join(err, reads.Wait()); c != nil {
-		c.Identity, c.Parked, c.Threads, c.Detours = m.Local.IdentityNow(), rest.Parked, rest.Threads, rest.Detours
-		a.governor.Excuse(time.Duration(c.Size()) * copyingCost)
-	}
-	return c, err
+	return source
 }
 
-// rootsOf says what a partial copy takes first: the request's goroutines, the records that join them to it, and what their variables reach.
-func (a *Copies) rootsOf(m *members.Member, request hostapi.DumpRequest) (roots []image.Range) {
-	var objects []image.Range
-	var stacks []uint64
-	var chain token.Chain
-	for _, size := range []int{image.MinSize, image.DefaultSize, rootsSize} { // so that the nearest come first
-		if typed, err := a.imageAt(m, request.Start, copier.Options{Size: size, Frozen: true}); err == nil {
-			stacks, chain, objects = typed.Stacks, typed.Chain, append(objects, typed.Memory.Ranges...)
-		}
+func optionsOf(request hostapi.DumpRequest) dump.Options {
+	return dump.Options{Request: request.Request, Wait: request.Wait, TakeAnyRoom: request.TakeAnyRoom, ForSteps: request.Record != ""}
+}
+
+// complete gives a copy, unless that is nil, what it has besides memory.
+func (a *Copies) complete(c *dump.Copy, rest snapshot.Dump) {
+	if c != nil {
+		c.Identity, c.Parked, c.Threads, c.Detours = rest.Identity, rest.Parked, rest.Threads, rest.Detours
+		a.governor.Excuse(time.Duration(c.Size()) * copyingCost)
 	}
-	goroutines := slices.Concat(stacks, request.Goroutines)
-	var others []uint64
-	var records []image.Range
-	if calls, err := m.Local.CallRecords(m.Local); err == nil {
-		if len(chain.Goroutines) > 0 {
-			activities, _ := calls.Related(chain.Goroutines[len(chain.Goroutines)-1].Addr) // a reading of the tree fails likewise
-			for _, activity := range activities {
-				others = append(others, activity.Goroutine.Addr)
-			}
-		}
-		calls.Footprint(request.Link, slices.Concat(goroutines, others), func(addr, size uint64) {
-			records = append(records, image.Range{Addr: addr, Size: size})
-		})
-	}
-	starts := func(goroutines []uint64) (ranges []image.Range) {
-		for _, g := range goroutines {
-			ranges = append(ranges, image.Range{Addr: g, Size: 1})
-		}
-		return ranges
-	}
-	return slices.Concat(starts(goroutines), records, objects, starts(others))
 }
 
 func (a *Copies) baseOf(key baseKey) *base {

@@ -48,6 +48,18 @@ func (t *leases) serve(taker string) {
 	}
 }
 
+// lendBest puts a copy under a request's name: one of the same moment if that is whole, or else its own.
+func (t *leases) lendBest(request hostapi.DumpRequest, at hostapi.Moment, create func() (*dump.Copy, error)) (*dump.Copy, error) {
+	c, isOwn, err := t.lend(request.Name, at, request.Record == "", create)
+	if !isOwn && (err != nil || c.Lacks != "") { // it was made for another request, which chose its part and its wait
+		c, _, err = t.lend(request.Name, at, err != nil, create)
+	}
+	if err != nil {
+		t.drop(request.Name)
+	}
+	return c, err
+}
+
 // lend puts a copy under a name, and reports whether it was made for this call.
 func (t *leases) lend(name string, at hostapi.Moment, share bool, create func() (*dump.Copy, error)) (c *dump.Copy, isOwn bool, err error) {
 	t.drop(name)

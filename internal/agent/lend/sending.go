@@ -108,11 +108,16 @@ func (a *Copies) GetChunks(ctx context.Context, request hostapi.ChunksRequest) (
 }
 
 func (a *Copies) RenewDump(_ context.Context, name string) (api.None, error) {
+	if g := a.glances.use(name); g != nil {
+		a.glances.release(g.glimpse)
+		return api.None{}, nil
+	}
 	_, _, err := a.leases.renew(name)
 	return api.None{}, err
 }
 
 func (a *Copies) DropDump(_ context.Context, name string) (api.None, error) {
+	a.glances.drop(name)
 	a.leases.drop(name)
 	return api.None{}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 
 	"lull.example/lull/internal/base/goruntime"
@@ -181,7 +182,16 @@ func (m *Member) BreakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan)
 	if !intent.Stops() {
 		breakpoint.Mode = trap.Capture
 	}
+	breakpoint.Waits = WaitsOf(intent)
 	return breakpoint
+}
+
+// WaitsOf returns how many park limits a thread waits for an agent that has not come yet.
+func WaitsOf(intent hostapi.Intent) uint8 {
+	if !intent.Snapshot || intent.Record > 0 {
+		return 1
+	}
+	return uint8(min(max(1, intent.ParkLimit()/trap.DefaultParkLimit-1), math.MaxUint8)) // an agent that comes adds at least one
 }
 
 // PluginTrap is where a member has loaded a Go plugin. Nobody sets or clears it.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +17,7 @@ func Memory() int64 {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // it fails only for a bad address
 	limit := int64(info.Totalram) * int64(info.Unit)
-	for _, group := range memoryGroups(os.DirFS("/")) {
+	for _, group := range memoryGroups(os.DirFS("/"), "self") {
 		limit = min(limit, group.limit)
 	}
 	return limit
@@ -32,14 +33,24 @@ func MemoryFile(name string) (*os.File, error) {
 }
 
 // SpareMemory is how many more bytes this process can take before the machine, or one of its cgroups, runs out.
-func SpareMemory() int64 {
-	return spareMemory(os.DirFS("/"))
+func SpareMemory() int64 { return spareMemory(os.DirFS("/")) }
+
+// SpareMemoryOf is that for another process.
+func SpareMemoryOf(pid int) int64 { return spareMemoryOf(os.DirFS("/"), strconv.Itoa(pid)) }
+
+// MachineSpareMemory is that with no regard to cgroups.
+func MachineSpareMemory() int64 { return availableMemory(os.DirFS("/")) }
+
+func availableMemory(root fs.FS) int64 {
+	kilobytes, _ := numberIn(root, "proc/meminfo", "MemAvailable:")
+	return kilobytes << 10
 }
 
-func spareMemory(root fs.FS) int64 {
-	kilobytes, _ := numberIn(root, "proc/meminfo", "MemAvailable:")
-	spare := kilobytes << 10
-	for _, group := range memoryGroups(root) {
+func spareMemory(root fs.FS) int64 { return spareMemoryOf(root, "self") }
+
+func spareMemoryOf(root fs.FS, process string) int64 {
+	spare := availableMemory(root)
+	for _, group := range memoryGroups(root, process) {
 		spare = min(spare, group.limit-group.used)
 	}
 	return max(0, spare)
@@ -73,9 +84,9 @@ var (
 	cgroupV2 = cgroupFiles{"sys/fs/cgroup", [][2]string{{"memory.max"}, {"memory.high"}}, "memory.current", "inactive_file "}
 )
 
-// memoryGroups returns this process's cgroups and those above them. A container may show its own as the root.
-func memoryGroups(root fs.FS) (groups []memoryGroup) {
-	text, _ := fs.ReadFile(root, "proc/self/cgroup")
+// memoryGroups returns a process's cgroups and those above them. A container may show its own as the root.
+func memoryGroups(root fs.FS, process string) (groups []memoryGroup) {
+	text, _ := fs.ReadFile(root, "proc/"+process+"/cgroup")
 	for line := range strings.Lines(string(text)) {
 		_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
 		controllers, group, _ := strings.Cut(rest, ":")

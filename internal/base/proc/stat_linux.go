@@ -208,3 +208,10 @@ func IsDumpingCore(pid int) bool {
 	dumping, err := Status(pid, "CoreDumping")
 	return err == nil && dumping[0] == "1"
 }
+
+// IsAsleep reports whether a thread waits for something other than a core or a disk.
+func IsAsleep(pid, tid int) bool {
+	text, _ := Read(pid, "task/"+strconv.Itoa(tid)+"/stat") // which, unlike its own folder's, adds up no other threads
+	stat, err := parseStat(tid, text)
+	return err == nil && stat.State == 'S'
+}

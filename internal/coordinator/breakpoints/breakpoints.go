@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -58,6 +59,10 @@ func (c *Service) SetBreakpoint(ctx context.Context, spec api.BreakpointSpec) (a
 	if err := c.Resolve(ctx, &intent); err != nil {
 		return api.Breakpoint{}, err
 	}
+	whyPause := c.chooseWay(ctx, &intent)
+	if whyPause != "" {
+		defer c.needStops(intent)()
+	}
 	c.awaitStops(ctx, intent)
 	if ctx.Err() != nil {
 		return api.Breakpoint{}, ctx.Err()
@@ -70,7 +75,10 @@ func (c *Service) SetBreakpoint(ctx context.Context, spec api.BreakpointSpec) (a
 	c.Audit.Post(who.Name, "break", fmt.Sprintf("%d: %s %s", id, spec.Group, spec.Location))
 	c.Hosts.AwaitApplied(c.Ctx, version)
 	breakpoint, err := c.describe(id, intent)
-	if !c.Orders.Stands(id) { // it has had all its hits already, and the hosts no longer speak of it
+	if whyPause != "" {
+		breakpoint.Warning = strings.TrimSuffix("its snapshots pause the fleet ("+whyPause+"); "+breakpoint.Warning, "; ")
+	}
+	if now, stands := c.Orders.Get().Intents.ByID[id]; !stands || now.Spent { // it has had all its hits already, and the hosts no longer speak of it
 		breakpoint.Unarmed, breakpoint.Pending = nil, false
 	}
 	if err == nil && breakpoint.Armed == 0 && len(breakpoint.Unarmed) > 0 && !breakpoint.Pending && c.Reach.KnowsAllProcesses() {
@@ -82,23 +90,25 @@ func (c *Service) SetBreakpoint(ctx context.Context, spec api.BreakpointSpec) (a
 
 // A Service is safe for concurrent use. Its exported fields do not change once it serves.
 type Service struct {
-	Ctx        context.Context // ends at shutdown
-	Began      time.Time
-	DB         *store.DB
-	Orders     *intents.Book
-	Hosts      *hosts.Table
-	Hits       *hits.Store
-	Counts     *counts.Counts
-	Recoveries *roster.Recoveries
-	Skips      *Skips
-	Tickets    *access.Tickets
-	Audit      *access.Audit
-	Clock      *clock.Clock
-	Floor      *floor.Floor
-	Reach      *reach.Service
-	Stacks     *stacks.Service
+	Ctx          context.Context // ends at shutdown
+	Began        time.Time
+	SnapshotWait time.Duration
+	DB           *store.DB
+	Orders       *intents.Book
+	Hosts        *hosts.Table
+	Hits         *hits.Store
+	Counts       *counts.Counts
+	Recoveries   *roster.Recoveries
+	Skips        *Skips
+	Tickets      *access.Tickets
+	Audit        *access.Audit
+	Clock        *clock.Clock
+	Floor        *floor.Floor
+	Reach        *reach.Service
+	Stacks       *stacks.Service
 
-	plans plans.Cache
+	plans     plans.Cache
+	finishing sync.Mutex // held through ClearFinished
 }
 
 // addIntent stores a breakpoint, unless its owner was revoked or reached the quota while it was resolved.
@@ -162,7 +172,11 @@ func (c *Service) describe(id int, intent hostapi.Intent) (api.Breakpoint, error
 		breakpoint.Pending = true
 	}
 	if status := c.Clock.Status(); intent.CanStop() && !status.Engaged && c.Clock.AreStopsOff(status) {
-		breakpoint.Warning = "hits are captured, and do not stop the fleet: " + c.Clock.StopsOff(status)
+		instead := "hits are captured, and do not stop the fleet: "
+		if intent.Snapshot && intent.Record == 0 {
+			instead = "snapshots are taken with no pause: "
+		}
+		breakpoint.Warning = instead + c.Clock.StopsOff(status)
 	}
 	var ofCount []string
 	if intent.Counts() {
@@ -222,7 +236,9 @@ func (c *Service) describeAll(intents hostapi.Registry[hostapi.Intent]) (api.Bre
 
 func (c *Service) GetBreakpoints(_ context.Context, _ api.None) (api.BreakpointList, error) {
 	c.ClearFinished()
-	return c.describeAll(c.Orders.Get().Intents)
+	intents := c.Orders.Get().Intents
+	spent := slices.DeleteFunc(intents.IDs(), func(id int) bool { return !intents.ByID[id].Spent })
+	return c.describeAll(intents.Without(spent...))
 }
 
 func (c *Service) Clear(ctx context.Context, request api.ClearRequest) (api.BreakpointList, error) {

@@ -37,7 +37,7 @@ func (c *Service) Change(ctx context.Context, request api.ChangeRequest) (api.Br
 		intent, err = c.ownIntent(ctx, request.ID) // as it is by now
 		if err = cmp.Or(err, ctx.Err(), c.Tickets.CheckRevoked(ctx)); err == nil {
 			request.Apply(&intent.BreakpointSpec)
-			intent.Revision = max(intent.Revision+1, time.Now().UnixMilli())
+			intent.Revision = nextRevision(intent)
 			orders.Intents = orders.Intents.With(request.ID, intent)
 		}
 	})
@@ -53,6 +53,8 @@ func (c *Service) Change(ctx context.Context, request api.ChangeRequest) (api.Br
 	c.Hosts.AwaitApplied(ctx, version)
 	return c.describe(request.ID, intent)
 }
+
+func nextRevision(intent hostapi.Intent) int64 { return max(intent.Revision+1, time.Now().UnixMilli()) }
 
 // Recount replaces a breakpoint, since the hosts share out its count by its test. The new one
 // means the same statement, and lasts as long.
@@ -89,6 +91,9 @@ func describeChange(request api.ChangeRequest) string {
 // changeable is ownIntent, unless the caller could not set such a breakpoint with the ticket that they have now.
 func (c *Service) changeable(ctx context.Context, id int) (hostapi.Intent, error) {
 	intent, err := c.ownIntent(ctx, id)
+	if err == nil && intent.Spent {
+		return intent, rpc.Errorf(rpc.NotFound, "breakpoint %d has had all its hits", id)
+	}
 	if role := access.CallerOf(ctx).Role; err == nil && !role.Includes(intent.Role()) {
 		err = denied(role, intent.BreakpointSpec)
 	}

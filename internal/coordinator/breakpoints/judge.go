@@ -75,9 +75,17 @@ func (c *Service) describeCount(breakpoint *api.Breakpoint) (warnings []string, 
 	return warnings, err
 }
 
-func (c *Service) hasHadAllHits(id int, intent hostapi.Intent) bool {
+// progressOf reports whether a breakpoint has had all its hits, and whether some of their snapshots may yet be lost.
+func (c *Service) progressOf(id int, intent hostapi.Intent) (isSpent, isStoring bool) {
 	tally, err := c.Hits.TallyOf(id)
-	return err == nil && tally.Kept() >= intent.Times
+	if err != nil {
+		return intent.Spent, true
+	}
+	if tally.Kept() < intent.Times || c.Floor.Queues(id) { // a queued hit may yet be let go
+		return false, false
+	}
+	tally, err = c.Hits.TallyOf(id) // which sees one that has just been
+	return err == nil && tally.Kept() >= intent.Times, tally.Storing > 0
 }
 
 // FollowRoster closes the counters of hosts that have left. It is for one goroutine.
@@ -86,20 +94,35 @@ func (c *Service) FollowRoster() {
 	c.Counts.FollowRoster(slices.DeleteFunc(intents.IDs(), func(id int) bool { return !intents.ByID[id].Counts() }))
 }
 
-// ClearFinished removes the breakpoints that have had all their hits.
+// ClearFinished removes the breakpoints that have had all their hits. One whose snapshot is still being stored is only put aside.
 func (c *Service) ClearFinished() {
+	c.finishing.Lock()
+	defer c.finishing.Unlock()
 	var finished []int
-	intents := c.Orders.Get().Intents.ByID
+	intents, spent := c.Orders.Get().Intents.ByID, map[int]bool{}
 	for id, intent := range intents {
-		// A queued hit may yet be let go, and the second look sees one that has just been.
-		if intent.Times > 0 && c.hasHadAllHits(id, intent) && !c.Floor.Queues(id) && c.hasHadAllHits(id, intent) {
+		if intent.Times == 0 {
+			continue
+		}
+		switch isSpent, isStoring := c.progressOf(id, intent); {
+		case isSpent && !isStoring:
 			finished = append(finished, id)
+		case isSpent != intent.Spent:
+			spent[id] = isSpent
 		}
 	}
-	if len(finished) == 0 {
+	if len(finished)+len(spent) == 0 {
 		return
 	}
-	c.Orders.Change(func(orders *hostapi.Orders) { orders.Intents = orders.Intents.Without(finished...) })
+	c.Orders.Change(func(orders *hostapi.Orders) {
+		orders.Intents = orders.Intents.Without(finished...)
+		for id, isSpent := range spent {
+			if intent, stands := orders.Intents.ByID[id]; stands {
+				intent.Spent, intent.Disabled, intent.Revision = isSpent, isSpent, nextRevision(intent)
+				orders.Intents = orders.Intents.With(id, intent)
+			}
+		}
+	})
 	for _, id := range finished {
 		c.Audit.Post(intents[id].Owner, "breakpoint finished", fmt.Sprint(id))
 	}

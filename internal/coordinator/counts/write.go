@@ -23,6 +23,7 @@ type write struct {
 	sharers int
 	// mayLetGo says that a hit can give back its place under --times.
 	mayLetGo bool
+	keeps    bool // its hits are snapshots
 
 	touched     map[uint64]bool // entries
 	promised    map[string]promise
@@ -58,7 +59,8 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 	n.locked(func() { w.calls, test = slices.Collect(maps.Values(n.calls)), n.test })
 	w.roster = c.fleet.Hosts() // after the calls, so that it has their hosts
 	intent, stands := c.fleet.Intent(n.breakpoint)
-	if w.mayLetGo = intent.Stops(); stands && slices.ContainsFunc(w.calls, func(c *call) bool { return c.WantsShare }) {
+	w.mayLetGo, w.keeps = intent.Stops() || intent.Keeps(), intent.Keeps()
+	if stands && slices.ContainsFunc(w.calls, func(c *call) bool { return c.WantsShare }) {
 		w.sharers = max(1, c.fleet.Sharers(n.breakpoint))
 	}
 	var hasRun bool
@@ -151,6 +153,7 @@ func (w *write) close(epoch uint64) {
 func (w *write) keepPromises() {
 	for id, p := range w.promised {
 		if e := w.book.Hosts[p.Epoch]; e == nil || e.Closed {
+			p.Record.LetGo = w.keeps
 			w.hits = append(w.hits, hitlog.HostRecord{Host: p.Host, Record: p.Record.WithUnread("its host was lost just after the pass")})
 			promises.Delete(w.tx, w.promiseKey(id))
 			delete(w.promised, id)

@@ -79,6 +79,8 @@ type (
 type (
 	// Announce queues a hit. One that was announced before gets the same answer.
 	Announce struct{ *Hit }
+	// Adopt begins the job of a snapshot that needed no pause. It has only to be stored.
+	Adopt struct{ *Hit }
 	// Withdraw says that some threads have gone on, since their host had no answer in time.
 	Withdraw struct{ Threads []hostapi.Start }
 	// RunForStep ends the pause, slowly, for a step that cannot finish inside it.

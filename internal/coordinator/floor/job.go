@@ -88,14 +88,22 @@ func (m *Machine) findJob(match func(*job) bool) *job {
 	return nil
 }
 
-func (m *Machine) beginJob(kind api.JobKind, user Holder, hit *Hit, limit time.Duration) *job {
+func (m *Machine) addJob(kind api.JobKind, user Holder, hit *Hit) *job {
 	m.lastJob++
-	j := &job{id: m.lastJob, kind: kind, user: user, hit: hit, deadline: m.now.Add(jobLimit), isParting: limit == partingLimit}
+	j := &job{id: m.lastJob, kind: kind, user: user, hit: hit, deadline: m.now.Add(jobLimit)}
 	m.jobs = append(m.jobs, j)
 	m.emit(JobBegun{j.id, kind, user.User, hit})
+	return j
+}
+
+func (m *Machine) beginJob(kind api.JobKind, user Holder, hit *Hit, limit time.Duration) *job {
+	j := m.addJob(kind, user, hit)
+	j.isParting = limit == partingLimit
 	m.copy(j, hit, limit)
 	return j
 }
+
+func (m *Machine) adopt(hit *Hit) { m.addJob(api.JobSnapshot, hit.Holder, hit).moments = 1 }
 
 func (m *Machine) copy(j *job, hit *Hit, limit time.Duration) {
 	j.last, j.pause, j.copyBy = hit, m.pause, m.now.Add(limit+copyGrace)

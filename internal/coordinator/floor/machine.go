@@ -101,6 +101,8 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.emit(Stop{e})
 	case Announce:
 		m.announce(e)
+	case Adopt:
+		m.adopt(e.Hit)
 	case Withdraw:
 		m.withdraw(e.Threads)
 	case Stopped:

@@ -126,6 +126,23 @@ func (s *Store) TallyOf(breakpoint int) (hitlog.Tally, error) {
 	return store.Table[hitlog.Tally](hitlog.Tallies).Load(s.db, store.Key(uint64(breakpoint)))
 }
 
+// Storing returns those of a breakpoint's hits whose snapshots were last said to be on their way to the disk.
+func (s *Store) Storing(breakpoint int) (records []hitlog.Record) {
+	filter := hitlog.Filter{Breakpoint: breakpoint}
+	_ = s.db.View(func(tx *store.Tx) { // the database reports its own trouble
+		for page := (api.HitList{More: true}); page.More; {
+			page = filter.Page(tx, page.Next)
+			for _, hit := range page.Hits {
+				if hit.Storing {
+					record, _ := hitlog.Find(tx, hit.ID)
+					records = append(records, record)
+				}
+			}
+		}
+	})
+	return records
+}
+
 // Builds returns the builds that some stored stack needs.
 func (s *Store) Builds() ([]string, error) { return store.Read(s.db, hitlog.Builds) }
 

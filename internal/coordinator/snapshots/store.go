@@ -340,7 +340,7 @@ func (s *Store) Needed() (builds []string) {
 // Describe sums up a finished snapshot.
 func (s *Store) Describe(k *Kept) api.Snapshot {
 	about := api.Snapshot{Hit: k.Moments[0].Hit, Steps: len(k.Moments) - 1, Builds: k.Builds(), Bytes: k.size, HeldMS: float64(k.Held.Microseconds()) / 1000, Expires: k.finished.Add(s.limits.Life).UTC()}
-	about.Processes = k.Processes()
+	about.Processes, about.Paused = k.Processes(), !k.Moments[0].Running
 	return about
 }
 

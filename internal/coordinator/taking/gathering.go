@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,33 +13,26 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/backlog"
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
-	"lull.example/lull/internal/coordinator/reach"
-	"lull.example/lull/internal/coordinator/stacks"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
-// maxSurveyed bounds the calls that one moment follows. Links come from the network, so they may lead anywhere.
-const maxSurveyed = 1000
-
-// A gathering finds and copies the processes of a request, at one moment of a pause.
+// A gathering copies the processes of a request at one moment. In a pause it finds them too.
 type gathering struct {
 	*taking
 	name   string
-	hit    *stacks.Stop
+	hit    *floor.Hit
 	ticket *backlog.Ticket
+	walk   *walk
 
-	work    sync.WaitGroup // of the pause
 	moves   sync.WaitGroup // of its copies, off their hosts
 	mu      sync.Mutex
-	seen    map[token.Link]bool
-	callers []token.Link
 	members map[uint64]*copied
 	thread  target.Thread
-	unasked bool
 	lacks   string // a part that a host did not give
 }
 
@@ -80,81 +74,42 @@ func (g *gathering) lack(process hosts.Resident, err error) {
 	g.lacks = fmt.Sprintf("%s could not be copied: %v", cmp.Or(process.Name, "a caller"), err)
 }
 
-// unseen returns those of some links that are new.
-func (g *gathering) unseen(links []token.Link) (fresh []token.Link) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, link := range links {
-		if !link.IsZero() && !g.seen[link] && len(g.seen) < maxSurveyed {
-			g.seen[link], fresh = true, append(fresh, link)
-		}
-	}
-	return fresh
+func (g *gathering) survey(ctx context.Context, process hosts.Resident, start hostapi.Start) hostapi.Surveyed {
+	found, err := hosts.Ask(ctx, hostapi.Survey, process, start) // on an error a reading ends here too, and says why
+	g.lack(process, err)
+	return found
 }
 
-// visit copies a process on the request's path, and goes on to its callers and to its other calls.
-func (g *gathering) visit(ctx context.Context, start hostapi.Start) {
-	process := g.Hosts.Find(start.Incarnation)
-	if !start.Link.IsZero() {
-		g.mu.Lock()
-		g.callers = append(g.callers, start.Link)
-		g.mu.Unlock()
-	}
-	g.copy(ctx, process, hostapi.DumpRequest{Start: start})
-	g.work.Go(func() {
-		found, err := hosts.Ask(ctx, hostapi.Survey, process, start) // on an error a reading ends here too, and says why
-		g.lack(process, err)
-		for _, link := range g.unseen(found.Callers) {
-			g.visit(ctx, hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link})
-		}
-		g.descend(ctx, found.Calls)
-	})
-}
-
-// descend copies the processes that serve some calls. It asks every host, since a caller does not know which member has its call.
-func (g *gathering) descend(ctx context.Context, calls []token.Link) {
-	if calls = g.unseen(calls); len(calls) == 0 {
-		return
-	}
+func (g *gathering) serving(ctx context.Context, host *hosts.Link, calls []token.Link) ([]hostapi.Serves, error) {
 	g.Floor.AwaitStop(ctx, g.Clock.Status().Pause)
-	unasked := !g.Reach.KnowsAllProcesses()
-	var below []token.Link
-	for _, parts := range reach.Each(g.Hosts.Connected(), func(host *hosts.Link) *[]hostapi.Serves {
-		if host.IsSilent() { // waiting for it would use up the time for the others' copies
-			return nil
-		}
-		if parts, err := hosts.Ask(ctx, hostapi.Serving, hosts.Resident{Link: host}, calls); err == nil {
-			return &parts
-		}
-		return nil
-	}) {
-		if parts == nil {
-			unasked = true
+	return hosts.Ask(ctx, hostapi.Serving, hosts.Resident{Link: host}, calls)
+}
+
+// takeGlanced is take for all that a sighting has found.
+func (g *gathering) takeGlanced(ctx context.Context, s *sighting) {
+	for id, found := range s.glanced {
+		if found.err == nil {
+			found.request.IsGlanced = true
+			g.take(ctx, found.Resident, found.request)
 			continue
 		}
-		for _, part := range *parts {
-			request := hostapi.DumpRequest{Start: hostapi.Start{Incarnation: part.Incarnation}}
-			for _, activity := range part.Activities {
-				below, request.Goroutines = append(below, activity.Call), append(request.Goroutines, activity.Goroutine.Addr)
-			}
-			g.copy(ctx, g.Hosts.Find(part.Incarnation), request)
-		}
+		c := &copied{Resident: found.Resident, name: found.request.Name, failure: found.err}
+		g.mu.Lock()
+		c.Incarnation, g.members[id] = id, c
+		g.mu.Unlock()
+		go g.dropDump(c)
 	}
-	g.mu.Lock()
-	g.unasked = g.unasked || unasked
-	g.mu.Unlock()
-	g.descend(ctx, below)
 }
 
-// copy has a process copied, once for each gathering, and then moved.
-func (g *gathering) copy(ctx context.Context, process hosts.Resident, request hostapi.DumpRequest) {
+// take has a process copied, once for each gathering, and then moved.
+func (g *gathering) take(ctx context.Context, process hosts.Resident, request hostapi.DumpRequest) {
 	id := request.Incarnation
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.members[id] != nil {
 		return
 	}
-	c := &copied{Resident: process, name: rand.Text(), moved: make(chan struct{})}
+	c := &copied{Resident: process, name: cmp.Or(request.Name, rand.Text()), moved: make(chan struct{})}
 	c.Incarnation, g.members[id] = id, c
 	if last, found := g.last.LoadAndDelete(id); found {
 		c.base = last.(*copied)
@@ -162,7 +117,7 @@ func (g *gathering) copy(ctx context.Context, process hosts.Resident, request ho
 	request.HasBuild, request.ReadSoon = g.Readers.Has(process.Build), g.isReadEarly()
 	request.Request, request.Taker = g.name, g.takerName()
 	request.Name, request.Record, request.Follows = c.name, g.record, c.base != nil
-	g.work.Go(func() {
+	g.walk.work.Go(func() {
 		host := g.Backlog.Host(process.Host)
 		defer host.Release()
 		hurried := host.Hurried()
@@ -193,7 +148,8 @@ func (g *gathering) copy(ctx context.Context, process hosts.Resident, request ho
 
 // moment describes what was gathered. Place gives the block of each copy, or why it has none.
 func (g *gathering) moment(place func(*copied) (snapshot.Block, error)) snapshot.Moment {
-	moment := snapshot.Moment{Hit: g.hit.Hit, Incarnation: g.hit.At.Incarnation, Thread: g.thread, Callers: g.callers, Unasked: g.unasked}
+	moment := snapshot.Moment{Hit: g.hit.Hit, Incarnation: g.hit.At.Incarnation, Thread: g.thread, Callers: g.walk.callers, Unasked: g.walk.unasked}
+	_, moment.Running = g.hit.Reading.(*sighting)
 	for _, c := range g.members {
 		member, err := snapshot.Member{Process: c.Process}, c.failure
 		if c.isMade {
@@ -202,6 +158,8 @@ func (g *gathering) moment(place func(*copied) (snapshot.Block, error)) snapshot
 		switch {
 		case err == nil:
 			member.Lacks = c.lacks
+		case errors.Is(err, errTooLate):
+			member.Gap, member.Lacks = api.GapTooLate, err.Error()
 		case !c.isMade && (rpc.CodeOf(err) == rpc.NotFound || rpc.CodeOf(err) == rpc.Unavailable || c.Build == ""):
 			if member.Gap = g.Reach.Missing(c.Resident, err).Frames[0].Gap; member.Gap == api.GapUnreachable {
 				member.Lacks = "not copied, since its host did not answer"

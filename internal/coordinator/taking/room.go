@@ -14,7 +14,7 @@ import (
 )
 
 // A request cannot wait at its breakpoint while the fleet runs, since its callers' timeouts would pass. So a copy that finds
-// its host's buffer full waits in the pause, which is erased, and in which no further hits come.
+// its host's buffer full waits as a fork, or else in the pause, which is erased, and in which no further hits come.
 const (
 	// roomPeriod is how often a copy that waits looks at its host's progress.
 	roomPeriod = 250 * time.Millisecond
@@ -28,7 +28,7 @@ const (
 func (g *gathering) ask(ctx context.Context, process hosts.Resident, request hostapi.DumpRequest) (hostapi.Dumped, error) {
 	for {
 		reply, err := hosts.Ask(ctx, hostapi.Dump, process, request)
-		stepLetItRun := rpc.CodeOf(err) == rpc.Conflict && ctx.Err() == nil && g.Clock.Status().Paused
+		stepLetItRun := !request.IsGlanced && rpc.CodeOf(err) == rpc.Conflict && ctx.Err() == nil && g.Clock.Status().Paused
 		if !stepLetItRun {
 			return reply, err
 		}
@@ -46,6 +46,7 @@ func (g *gathering) askWithRoom(ctx context.Context, host *backlog.Host, process
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer g.ticket.NoteWait()()
+	go g.renewDump(ctx, &copied{Resident: process, name: request.Name}) // its glance, if it has one
 	go func() {
 		for ; ctx.Err() == nil && !isHopeless(); notify.Sleep(ctx, roomPeriod) {
 			host.Hurry()

@@ -1,4 +1,4 @@
-// Package taking takes snapshots of the paused fleet, and answers for their files.
+// Package taking takes snapshots, and answers for their files.
 package taking
 
 import (
@@ -43,13 +43,17 @@ func (c *Service) AwaitSnapshot(ctx context.Context, hit string) (hostapi.Taken,
 	if _, err := c.Reach.Calling(ctx); err != nil {
 		return hostapi.Taken{}, err
 	}
+	return c.awaitReadableHit(ctx, hit)
+}
+
+func (c *Service) awaitReadableHit(ctx context.Context, hit string) (hostapi.Taken, error) {
 	if readable, found := c.copying.Load(hit); found {
 		_ = notify.Await(ctx, readable.(chan struct{})) // AwaitStored meets any error
 	}
 	if r := c.Backlog.Find(hit); r != nil {
 		return hostapi.Taken{Kept: true, Storing: true, Note: r.Moment.Hit.Note}, nil
 	}
-	return c.AwaitStored(ctx, hit)
+	return c.awaitOutcome(ctx, hit)
 }
 
 // AwaitStored answers the call of that name.
@@ -57,7 +61,13 @@ func (c *Service) AwaitStored(ctx context.Context, hit string) (hostapi.Taken, e
 	if _, err := c.Reach.Calling(ctx); err != nil {
 		return hostapi.Taken{}, err
 	}
-	failure := errors.New("the coordinator restarted")
+	return c.awaitOutcome(ctx, hit)
+}
+
+var errRestarted = errors.New("the coordinator restarted")
+
+func (c *Service) awaitOutcome(ctx context.Context, hit string) (hostapi.Taken, error) {
+	failure := errRestarted
 	var outcome api.Hit
 	if job := c.Floor.JobOf(hit); job != nil {
 		outcome, failure = job.Await(ctx)
@@ -68,7 +78,35 @@ func (c *Service) AwaitStored(ctx context.Context, hit string) (hostapi.Taken, e
 	if failure == nil { // it has been discarded since
 		return hostapi.Taken{Kept: true}, nil
 	}
-	return hostapi.Taken{Note: "no snapshot was kept: " + failure.Error()}, ctx.Err()
+	return hostapi.Taken{Note: "no snapshot was kept: " + failure.Error(), LetGo: outcome.LetGo || isFault(failure)}, ctx.Err()
+}
+
+// isFault reports whether a snapshot was lost with a daemon, a host or a pause. The next one may then do better, as it would not on a full disk.
+func isFault(failure error) bool {
+	var coded *rpc.Error
+	if errors.As(failure, &coded) {
+		return slices.Contains([]rpc.Code{rpc.Unavailable, rpc.NotFound, rpc.Conflict, readerapi.HostSilent}, coded.Code)
+	}
+	return errors.Is(failure, errRestarted) || errors.Is(failure, floor.ErrPauseEnded) || errors.Is(failure, context.Canceled)
+}
+
+// SettleAbandoned lists the outcome of each snapshot that a spent breakpoint waits for, once that is known. The agent of its hit may have ended.
+func (c *Service) SettleAbandoned(ctx context.Context) {
+	for id, intent := range c.Reach.Orders.Get().Intents.ByID {
+		if !intent.Spent || c.Blobs.Lacks(blobs.Snapshots) {
+			continue
+		}
+		c.Snapshots.TakeArrivals(c.Blobs.Arrivals())
+		for _, record := range c.Hits.Storing(id) {
+			if slices.ContainsFunc(c.Floor.Jobs(), func(j api.Job) bool { return j.Hit == record.ID }) {
+				continue
+			}
+			taken, err := c.awaitOutcome(ctx, record.ID)
+			if err == nil {
+				c.Hits.KeepSoon(record.Host, taken.Of(record), func(error) {}) // or else it is tried again
+			}
+		}
+	}
 }
 
 func (c *Service) GetBlock(_ context.Context, request readerapi.BlockRequest) ([]byte, error) {
@@ -109,7 +147,7 @@ func (c *Service) addStoring(list []api.Snapshot, storing []*backlog.Readable) [
 	slices.SortFunc(storing, func(a, b *backlog.Readable) int { return a.Moment.Hit.Time.Compare(b.Moment.Hit.Time) })
 	for _, r := range storing {
 		manifest := snapshot.Manifest{Moments: []snapshot.Moment{r.Moment}}
-		about := api.Snapshot{Hit: r.Moment.Hit, Processes: manifest.Processes(), Builds: manifest.Builds()}
+		about := api.Snapshot{Hit: r.Moment.Hit, Paused: !r.Moment.Running, Processes: manifest.Processes(), Builds: manifest.Builds()}
 		about.Hit.Place = places[about.Hit.ID]
 		if !slices.ContainsFunc(list, func(s api.Snapshot) bool { return s.Hit.ID == about.Hit.ID }) {
 			list = append(list, about)
@@ -154,10 +192,11 @@ type Service struct {
 	Stacks    *stacks.Service
 	Backlog   *backlog.Backlog
 
-	copying sync.Map // by hit, a channel that is closed once its snapshot can be read
-	known   knownChunks
-	naming  sync.Once
-	name    string
+	copying   sync.Map // by hit, a channel that is closed once its snapshot can be read
+	sightings sync.Map // of *sighting, by name, until their verdicts
+	known     knownChunks
+	naming    sync.Once
+	name      string
 }
 
 // takerName tells hosts that this is not the coordinator for which they may still keep copies.

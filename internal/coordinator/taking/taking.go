@@ -21,7 +21,6 @@ import (
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
-	"lull.example/lull/internal/token"
 )
 
 // resumePatience is how long copies stay on their hosts, while the cores are needed for other copies or the resume.
@@ -71,25 +70,18 @@ func (t *taking) isReadEarly() bool { return t.job.Kind == api.JobSnapshot }
 
 // Copy copies the processes of a parked hit's request. They may run again when it returns.
 func (t *taking) Copy(ctx context.Context, at *floor.Hit) (lacks string, err error) {
-	hit := at.Reading.(*stacks.Stop)
-	g := &gathering{
-		taking: t, name: rand.Text(), hit: hit, ticket: t.Backlog.Join(t.job.User, t.job.Hit.ID),
-		seen: map[token.Link]bool{}, members: map[uint64]*copied{},
-	}
+	g := t.newGathering(at)
+	g.walk = &walk{fleet: t.Reach, walker: g}
 	pause := t.Clock.Status().Pause
-	g.visit(ctx, hit.At)
-	g.work.Wait()
-	after := t.Clock.Status()
-	t.moves.Go(func() {
-		g.moves.Wait()
-		g.ticket.Close()
-	})
-	if own := g.members[hit.At.Incarnation]; !own.isMade {
-		return "", own.failure
+	g.walk.visit(ctx, at.At)
+	err = g.await()
+	if err != nil {
+		return "", err
 	}
+	after := t.Clock.Status()
 	isSamePause := after.Paused && after.Pause == pause
 	if at.IsStranded { // its thread is parked only until that pause ends
-		_, err := hosts.Ask(ctx, hostapi.Survey, t.Hosts.Find(hit.At.Incarnation), hit.At)
+		_, err := hosts.Ask(ctx, hostapi.Survey, t.Hosts.Find(at.At.Incarnation), at.At)
 		isSamePause = err == nil
 	}
 	if !isSamePause { // so the copies may be of different pauses
@@ -99,11 +91,44 @@ func (t *taking) Copy(ctx context.Context, at *floor.Hit) (lacks string, err err
 	return cmp.Or(g.lacks, g.lacksShown()), nil
 }
 
+func (t *taking) newGathering(at *floor.Hit) *gathering {
+	return &gathering{taking: t, name: rand.Text(), hit: at, ticket: t.Backlog.Join(t.job.User, t.job.Hit.ID), members: map[uint64]*copied{}}
+}
+
+// await returns once all copies are made, and fails if the hit's own process has none.
+func (g *gathering) await() error {
+	g.walk.work.Wait()
+	g.taking.moves.Go(func() {
+		g.moves.Wait()
+		g.ticket.Close()
+	})
+	return g.members[g.hit.At.Incarnation].failure
+}
+
+// copySighted is Copy for processes that have been glanced at. Nobody waits for it but its user.
+func (t *taking) copySighted(s *sighting) error {
+	g := t.newGathering(t.job.Hit)
+	g.walk = &s.walk
+	g.takeGlanced(t.ctx, s)
+	err := g.await()
+	if err == nil {
+		t.moments = append(t.moments, g)
+	}
+	return err
+}
+
 // Store moves the copies to the disk.
 func (t *taking) Store(ctx context.Context, store floor.Store) (api.Hit, error) {
 	defer t.cancel()
 	defer context.AfterFunc(ctx, t.cancel)()
 	defer t.closeReadable()
+	s, isSighted := t.job.Hit.Reading.(*sighting)
+	if isSighted {
+		err := t.copySighted(s)
+		if err != nil {
+			return api.Hit{}, err
+		}
+	}
 	if t.moments = t.moments[:store.Moments]; len(t.moments) == 0 {
 		t.cancel() // the moves then only drop the hosts' copies
 	} else if t.isReadEarly() {
@@ -112,7 +137,8 @@ func (t *taking) Store(ctx context.Context, store floor.Store) (api.Hit, error) 
 	}
 	patient, cancel := context.WithTimeout(ctx, resumePatience)
 	defer cancel()
-	if t.Clock.AwaitRunning(patient, store.After); !store.Whole {
+	t.Clock.AwaitRunning(patient, store.After)
+	if !store.Whole && !isSighted {
 		t.held = time.Since(t.began)
 	}
 	close(t.resumed)

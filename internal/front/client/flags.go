@@ -22,7 +22,8 @@ func BreakpointFlags(flags *pflag.FlagSet, spec *api.BreakpointSpec) {
 	flags.StringVar(&spec.Condition, "if", "", "fire only when this Go `expression` is true")
 	flags.BoolVar(&spec.Capture, "capture", spec.Capture, "record the stack with its variables, and don't stop the fleet")
 	flags.Var((*ByteSize)(&spec.CaptureSize), "capture-size", "copy up to this `size` of what the frames reach in each process, such as 1MB (default 64KB, and at most 8MB)")
-	flags.BoolVar(&spec.Snapshot, "snapshot", spec.Snapshot, "stop the fleet only while the request's processes are copied, and read them later; --times is then 1 unless it is given")
+	flags.BoolVar(&spec.Snapshot, "snapshot", spec.Snapshot, "copy the request's processes while the fleet runs, and read them later; --times is then 1 unless it is given")
+	flags.BoolVar(&spec.Pause, "pause", spec.Pause, "with --snapshot, pause the fleet for the copies, so that all are of one moment, however large or far")
 	flags.IntVar(&spec.Record, "record", 0, "take a snapshot, and keep each of up to `N` steps after it")
 	flags.BoolVar(&spec.Into, "into", false, "with --record, step into calls, remote ones too")
 	flags.BoolVar(&spec.Mine, "mine", false, `fire only for requests sent with the header "Lull-Tag: YOUR-NAME", or the cookie or baggage lull-tag=YOUR-NAME`)
@@ -87,7 +88,7 @@ const leastTimeout = 14 * time.Millisecond
 
 // An option with one of these names would mean something else if it were zero or empty, as a script's unset variable is.
 var (
-	notZero  = strings.Fields("for snapshot-life hold-limit idle-limit tightest-timeout last count stop goroutine breakpoint times record")
+	notZero  = strings.Fields("for snapshot-life snapshot-wait hold-limit idle-limit tightest-timeout last count stop goroutine breakpoint times record")
 	notEmpty = strings.Fields("if changes hit process group log hit-count trace label user fleet")
 )
 

@@ -101,7 +101,8 @@ func (p *prompt) tell(hit api.Hit) bool {
 // moreMayCome reports whether the user has a stop or a snapshot to wait for.
 func (p *prompt) moreMayCome(ctx context.Context) (bool, error) {
 	own, err := p.ownBreakpoints(ctx)
-	if err != nil || len(p.unopened) > 0 || slices.ContainsFunc(own, api.Breakpoint.CanStop) {
+	isAwaited := func(b api.Breakpoint) bool { return b.CanStop() || b.Keeps() && !b.Disabled }
+	if err != nil || len(p.unopened) > 0 || slices.ContainsFunc(own, isAwaited) {
 		return true, err
 	}
 	return p.session.Owes(ctx) // last, since a hit is listed before its breakpoint finishes

@@ -139,6 +139,7 @@ func terms(b api.Breakpoint) string {
 	add(b.HitCondition != "", "hit count "+b.HitCondition)
 	add(b.Times > 0, Count(b.Times, "time"))
 	add(b.Snapshot && b.Record == 0, "snapshot")
+	add(b.Pause && b.Record == 0, "in a pause")
 	add(b.Record > 0, "record "+Count(b.Record, "step"))
 	add(b.Into, "into calls")
 	add(b.Capture, "capture")

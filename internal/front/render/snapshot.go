@@ -23,10 +23,10 @@ func (p *Printer) Snapshots(list []api.Snapshot) {
 		}
 		rows = append(rows, []string{
 			s.Hit.ID, s.Hit.Process, Position(s.Hit.File, s.Hit.Line), strconv.Itoa(len(s.Processes)), strconv.Itoa(s.Steps),
-			size, s.Hit.Owner, expiry,
+			map[bool]string{true: "paused", false: "ran"}[s.Paused], size, s.Hit.Owner, expiry,
 		})
 	}
-	p.Table([]string{"HIT", "PROCESS", "LOCATION", "PROCESSES", "STEPS", "SIZE", "OWNER", "EXPIRES IN"}, rows)
+	p.Table([]string{"HIT", "PROCESS", "LOCATION", "PROCESSES", "STEPS", "FLEET", "SIZE", "OWNER", "EXPIRES IN"}, rows)
 }
 
 // Steps writes a table of a hit and its recorded steps, and marks one.

@@ -16,6 +16,9 @@
 #define SYS_clone          56
 #define SYS_fork           57
 #define SYS_execve         59
+#define SYS_exit           60
+#define SYS_wait4          61
+#define SYS_kill           62
 #define SYS_fcntl          72
 #define SYS_prctl          157
 #define SYS_rt_sigtimedwait 128
@@ -31,12 +34,19 @@
 #define SYS_execveat       322
 #define SYS_io_pgetevents  333
 #define SYS_clone3         435
+#define SYS_close_range    436
 
 #define SIG_SETMASK    2
 #define FUTEX_WAIT     0
 #define FUTEX_WAKE     1
 #define PR_SET_PTRACER 0x59616d61
 #define PR_SET_SECCOMP 22
+#define PR_SET_NAME    15
+#define SIGKILL        9
+#define WALL           0x40000000
+
+#define CLOSE_RANGE_UNSHARE 2
+#define FIXED_SHARED_ZEROS  0x31 // MAP_FIXED|MAP_SHARED|MAP_ANONYMOUS
 
 #define SECCOMP_SET_MODE_FILTER 1
 
@@ -262,6 +272,111 @@ exec:
 
 move:
 	JMP moveOut<>(SB)
+
+// AWAIT_SIGNAL waits for one of a set in the ForkFrame, for a time that is there too.
+#define AWAIT_SIGNAL(set, time) \
+	LEAQ INPUT(set), DI;           \
+	XORL SI, SI;                   \
+	LEAQ INPUT(time), DX;          \
+	MOVL $8, R10;                  \
+	MOVL $SYS_rt_sigtimedwait, AX; \
+	SYSCALL
+
+// COLLECT waits for the child in DX.
+#define COLLECT \
+	MOVQ DX, DI;         \
+	XORL SI, SI;         \
+	MOVL $WALL, DX;      \
+	XORL R10, R10;       \
+	MOVL $SYS_wait4, AX; \
+	SYSCALL
+
+#define INPUT(field) (ForkFrame_ForkInput+field)(SP)
+
+// fork is Forker. The fork shares the table of files until it drops that, so a socket that the process closes meanwhile is closed.
+TEXT fork<>(SB), BARE, $0
+	LEAQ  INPUT(ForkInput_AllSignals), SI
+	XORL  DX, DX
+	SETMASK
+	MOVQ  $1, ForkFrame_Begun(SP)
+	MOVL  $CLONE_FILES, DI
+	XORL  SI, SI
+	MOVL  $SYS_clone, AX
+	SYSCALL
+	TESTQ AX, AX
+	JEQ   child
+	MOVQ  AX, ForkFrame_Child(SP)
+	JMI   done
+	MOVQ  AX, DX
+	MOVL  $const_threadFlags, DI
+	MOVQ  SP, SI // which the new thread never uses
+	MOVL  $SYS_clone, AX
+	SYSCALL
+	TESTQ AX, AX
+	JEQ   collect
+	JPL   done
+	MOVQ  DX, DI
+	MOVL  $SIGKILL, SI
+	MOVL  $SYS_kill, AX
+	SYSCALL
+	COLLECT
+
+done:
+	MOVQ  $1, ForkFrame_Done(SP)
+	AWAIT_SIGNAL(ForkInput_NoSignals, ForkInput_Wait)
+	LEAQ  INPUT(ForkInput_Mask), SI
+	XORL  DX, DX
+	SETMASK
+	PUSHQ INPUT(ForkInput_Flags)
+	POPFQ
+	MOVQ  INPUT(ForkInput_AX), AX
+	MOVQ  INPUT(ForkInput_DI), DI
+	MOVQ  INPUT(ForkInput_SI), SI
+	MOVQ  INPUT(ForkInput_DX), DX
+	MOVQ  INPUT(ForkInput_R10), R10
+	MOVQ  INPUT(ForkInput_IP), CX
+	MOVQ  INPUT(ForkInput_SP), SP
+	JMP   CX
+
+collect:
+	COLLECT
+	JMP exit
+
+child:
+	XORL  DI, DI
+	MOVL  $-1, SI
+	MOVL  $CLOSE_RANGE_UNSHARE, DX
+	MOVL  $SYS_close_range, AX
+	SYSCALL
+	TESTQ AX, AX
+	JNE   exit
+	CALL  consent<>(SB)
+
+	// With another page in the gate's place, the agent takes it for neither a member nor a stray.
+	MOVL $const_gateAddress, DI
+	MOVL $const_pageSize, SI
+	XORL DX, DX
+	MOVL $FIXED_SHARED_ZEROS, R10
+	MOVQ $-1, R8
+	XORL R9, R9
+	MOVL $SYS_mmap, AX
+	SYSCALL
+	MOVL $PR_SET_NAME, DI
+	LEAQ INPUT(ForkInput_Name), SI
+	MOVL $SYS_prctl, AX
+	SYSCALL
+
+sleep:
+	AWAIT_SIGNAL(ForkInput_Renewal, ForkInput_Life)
+	TESTQ AX, AX
+	JGT   sleep
+	CMPQ  AX, $-EINTR
+	JEQ   sleep
+
+exit:
+	XORL DI, DI
+	MOVL $SYS_exit, AX
+	SYSCALL
 
 // finish is Finisher. After an error the result is what had been transferred, as in the kernel.
 TEXT finish<>(SB), BARE, $0
@@ -773,6 +888,7 @@ DATA ·linked+routines_knock(SB)/8, $knock<>(SB)
 DATA ·linked+routines_consent(SB)/8, $consent<>(SB)
 DATA ·linked+routines_installs(SB)/8, $installs<>(SB)
 DATA ·linked+routines_vet(SB)/8, $vet<>(SB)
+DATA ·linked+routines_fork(SB)/8, $fork<>(SB)
 DATA ·linked+routines_finish(SB)/8, $finish<>(SB)
 DATA ·linked+routines_execute(SB)/8, $execute<>(SB)
 DATA ·linked+routines_forking(SB)/8, $forking<>(SB)

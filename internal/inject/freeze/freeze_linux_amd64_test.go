@@ -66,7 +66,7 @@ func TestThawOneAndReadAnother(t *testing.T) {
 	}
 	for _, th := range threads {
 		const mxcsr, masked = 24, 0x80 // every exception is masked in Go
-		if state := must.Get(f.XState(b.pid, th.TID)); th.Regs.Rip == 0 || state[mxcsr]&masked == 0 {
+		if state := th.Float; th.Regs.Rip == 0 || state[mxcsr]&masked == 0 {
 			t.Errorf("thread %d: rip %#x, mxcsr %#x", th.TID, th.Regs.Rip, state[mxcsr])
 		}
 	}

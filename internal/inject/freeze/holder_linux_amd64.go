@@ -29,7 +29,7 @@ const orphanPoll = 5 * time.Millisecond
 
 // holderAddress is where the holder for a clock page listens. Its number changes with the calls.
 func holderAddress(page string) *net.UnixAddr {
-	return &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@lull-freezer-1-%x", sha256.Sum256([]byte(page)))}
+	return &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@lull-freezer-2-%x", sha256.Sum256([]byte(page)))}
 }
 
 // A holder serves one agent after another.
@@ -175,7 +175,7 @@ type service struct {
 	freezes sync.Map        // of *freezing, by serial
 }
 
-// A Request has the arguments of any call to a holder.
+// A Request has the arguments of most calls to a holder.
 type Request struct {
 	PIDs   []int
 	Serial uint64 // of a Freeze
@@ -266,7 +266,7 @@ func (s *service) Since(r Request, since *time.Time) (err error) {
 	return err
 }
 
-func (s *service) XState(r Request, state *[]byte) (err error) {
-	*state, err = s.holder.freezer.XState(r.PIDs[0], r.PIDs[1])
+func (s *service) Glance(r GlanceRequest, glimpse *Glimpse) (err error) {
+	*glimpse, err = s.holder.freezer.Glance(r)
 	return err
 }

@@ -35,6 +35,7 @@ type process struct {
 	restarts  *bool       // see mayRestart
 	signalled *signalStop // in place of ptrace
 	err       error       // why it could not be frozen
+	glance    *glance     // under way
 }
 
 type thread struct {
@@ -42,7 +43,19 @@ type thread struct {
 	stopped bool
 }
 
-func (p *process) finished() bool { return p.thawing && len(p.threads) == 0 }
+func (p *process) finished() bool { return p.thawing && len(p.threads) == 0 && p.glance == nil }
+
+// setFrozen begins a freeze or a thaw, or has it follow the glance that is under way.
+func (p *process) setFrozen(frozen bool) {
+	switch {
+	case p.glance != nil:
+		p.glance.stays = frozen
+	case frozen:
+		p.begin()
+	default:
+		p.release()
+	}
+}
 
 // begin tells every thread to stop.
 func (p *process) begin() {
@@ -52,10 +65,10 @@ func (p *process) begin() {
 	}
 }
 
-// seize interrupts the threads that are not yet ours. It returns how many cannot
+// seize interrupts the threads that are not yet ours, but for some. It returns how many cannot
 // be, but will not run either: a main thread that left early, one in a launch,
 // or a worker of the kernel's.
-func (p *process) seize() (excused int) {
+func (p *process) seize(spared ...int) (excused int) {
 	p.launching = false
 	tids, err := proc.Threads(p.pid)
 	if err != nil {
@@ -72,7 +85,7 @@ func (p *process) seize() (excused int) {
 		known[th.tid] = true
 	}
 	for _, tid := range tids {
-		if known[tid] {
+		if known[tid] || slices.Contains(spared, tid) {
 			continue
 		}
 		if isIOWorker(p.pid, tid) { // a stop would fail the request that it waits for

@@ -2,7 +2,6 @@ package freeze
 
 import (
 	"errors"
-	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -17,13 +16,12 @@ import (
 // ErrNotFrozen reports a process that is running or has exited.
 var ErrNotFrozen = errors.New("the process is not frozen")
 
-// maxXState is room for the largest XSAVE area, AMX included.
-const maxXState = 16 << 10
-
 // A Thread is one thread of a frozen process.
 type Thread struct {
 	TID  int
 	Regs unix.PtraceRegs
+	// Float is its FXSAVE area, which has the X registers.
+	Float []byte
 	// Signal is one that the thread was about to take.
 	Signal unix.Signal
 	// Trapped says that it is a trap's SIGTRAP, not a single step's, so that Regs.Rip is one past the trap.
@@ -72,7 +70,8 @@ func describe(tid int) (Thread, bool) {
 	th := Thread{TID: tid}
 	if state, signal := peek(tid, unix.WNOTHREAD); state != running {
 		th.Signal, th.Trapped = signal, signal == unix.SIGTRAP && isFromTrap(tid)
-		ok := unix.PtraceGetRegs(tid, &th.Regs) == nil
+		ok := unix.PtraceGetRegs(tid, &th.Regs) == nil && !family.InForker(th.Regs.Rip)
+		th.Float = floatRegisters(tid)
 		if frame, finishing := finishFrame(tid, &th.Regs); finishing {
 			th.Regs.Rip, th.Regs.Rsp = frame.IP, frame.SP
 		} else if family.IsPolling(tid, &th.Regs) && proc.Peek(tid, th.Regs.Rsp, &frame) == nil {
@@ -92,33 +91,17 @@ func describe(tid int) (Thread, bool) {
 	return th, th.Regs.Rip != 0
 }
 
+func floatRegisters(tid int) []byte {
+	var area [512]byte
+	_, _, _ = unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETFPREGS, uintptr(tid), 0, uintptr(unsafe.Pointer(&area)), 0, 0) // it fails only if the thread has been killed
+	return area[:]
+}
+
 func isFromTrap(tid int) bool {
 	const siKernel = 0x80
 	var info unix.Siginfo
 	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO, uintptr(tid), 0, uintptr(unsafe.Pointer(&info)), 0, 0)
 	return errno == 0 && info.Code == siKernel
-}
-
-// XState returns a frozen thread's floating-point and vector registers, in the
-// layout of XSAVE. The first 512 bytes are those of FXSAVE.
-func (f *Freezer) XState(pid, tid int) (state []byte, err error) {
-	if f.holder != nil {
-		err = f.holder.call("XState", &state, pid, tid)
-		return state, err
-	}
-	state = make([]byte, maxXState)
-	iov := unix.Iovec{Base: &state[0], Len: maxXState}
-	err = f.withFrozen(pid, func(*process) error {
-		_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETREGSET, uintptr(tid), unix.NT_X86_XSTATE, uintptr(unsafe.Pointer(&iov)), 0, 0)
-		if errno != 0 {
-			return fmt.Errorf("read the vector registers of thread %d: %w", tid, errno)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return state[:iov.Len], nil
 }
 
 func (f *Freezer) withFrozen(pid int, read func(*process) error) error {

@@ -92,7 +92,11 @@ func newRemote(conn net.Conn, process *os.Process) *remote {
 }
 
 func (r *remote) call(method string, reply any, pids ...int) error {
-	return r.await(r.client.Go(serviceName+"."+method, Request{PIDs: pids}, reply, make(chan *rpc.Call, 1)))
+	return r.send(method, Request{PIDs: pids}, reply)
+}
+
+func (r *remote) send(method string, request, reply any) error {
+	return r.await(r.client.Go(serviceName+"."+method, request, reply, make(chan *rpc.Call, 1)))
 }
 
 // await kills a holder that is hung, which fails the call.

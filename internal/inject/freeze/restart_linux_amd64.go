@@ -2,6 +2,7 @@ package freeze
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -12,6 +13,8 @@ import (
 
 // Results that only a tracer sees.
 const (
+	// restartCall is -ERESTARTSYS: the kernel makes the call again.
+	restartCall = ^uint64(512 - 1)
 	// restartUnlessHandled is -ERESTARTNOHAND: the kernel makes the call again, or
 	// returns EINTR if a signal handler runs first.
 	restartUnlessHandled = ^uint64(514 - 1)
@@ -44,13 +47,19 @@ func (p *process) hideInterruption(tid int) {
 // mayRestart reports whether the process's seccomp filters are known to allow restart_syscall.
 func (p *process) mayRestart(tid int) bool {
 	if p.restarts == nil {
-		p.restarts = new(true)
-		if count := sandbox.Count(tid); count > 0 {
-			known := family.SandboxOf(p.pid)
-			*p.restarts = count <= known.Filters && !known.Forbidden.Has(unix.SYS_RESTART_SYSCALL)
-		}
+		p.restarts = new(isAllowed(p.pid, tid, unix.SYS_RESTART_SYSCALL))
 	}
 	return *p.restarts
+}
+
+// isAllowed reports whether a thread's seccomp filters are known to allow some calls.
+func isAllowed(pid, tid int, calls ...uintptr) bool {
+	count := sandbox.Count(tid)
+	if count == 0 {
+		return true
+	}
+	known := family.SandboxOf(pid)
+	return count <= known.Filters && !slices.ContainsFunc(calls, known.Forbidden.Has)
 }
 
 // mayRepeat leaves out waits with a timeout argument. They would start it afresh

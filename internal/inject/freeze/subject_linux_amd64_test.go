@@ -64,6 +64,10 @@ func TestMain(m *testing.M) {
 			}
 		}()
 		go vforkAndOpen()
+	case "wave":
+		playWave(counter)
+	case "glancer":
+		playGlancer(counter)
 	case "freezer":
 		pid, _ := strconv.Atoi(os.Args[1])
 		if err := New().Freeze(context.Background(), pid); err != nil {

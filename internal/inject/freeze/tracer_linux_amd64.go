@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,8 @@ var errClosed = errors.New("the agent is shutting down")
 type tracer struct {
 	work chan func()
 	done chan struct{}
+	// glancing is held while a glance keeps a process still. The thread may block meanwhile, which must keep no other.
+	glancing sync.Mutex
 
 	// The rest belongs to the thread.
 	processes map[int]*process
@@ -67,7 +70,9 @@ func (t *tracer) run() {
 		if time.Since(lastCheck) >= idleInterval {
 			lastCheck = time.Now()
 			for _, p := range t.processes {
-				p.checkKilled()
+				if p.glance == nil { // or else one of its threads may be running
+					p.checkKilled()
+				}
 			}
 		}
 	}
@@ -77,14 +82,17 @@ func (t *tracer) run() {
 // whether any has yet to get there.
 func (t *tracer) advance() (late bool) {
 	for pid, p := range t.processes {
-		if p.thawing {
+		switch {
+		case p.glance != nil:
+			p.advanceGlance()
+		case p.thawing:
 			p.release()
-		} else if !p.frozen {
+		case !p.frozen:
 			p.settle()
 		}
 		if p.finished() {
 			delete(t.processes, pid)
-		} else if !p.frozen {
+		} else if !p.frozen || p.glance != nil {
 			late = true
 		}
 	}
@@ -127,12 +135,8 @@ func (t *tracer) freeze(ctx context.Context, pids []int) map[int]error {
 			return
 		}
 		for _, pid := range pids {
-			p := t.processes[pid]
-			if p == nil {
-				p = &process{pid: pid}
-				t.processes[pid] = p
-			}
-			p.begin()
+			p := t.processOf(pid)
+			p.setFrozen(true)
 			w.pending = append(w.pending, p)
 		}
 		t.waiters = append(t.waiters, w)
@@ -147,10 +151,17 @@ func (t *tracer) freeze(ctx context.Context, pids []int) map[int]error {
 	return w.causes
 }
 
+func (t *tracer) processOf(pid int) *process {
+	if t.processes[pid] == nil {
+		t.processes[pid] = &process{pid: pid}
+	}
+	return t.processes[pid]
+}
+
 func (t *tracer) thaw(pids []int) {
 	for _, pid := range pids {
 		if p := t.processes[pid]; p != nil {
-			p.release()
+			p.setFrozen(false)
 		}
 	}
 }
@@ -158,7 +169,7 @@ func (t *tracer) thaw(pids []int) {
 func (t *tracer) thawAll(except ...int) {
 	for pid, p := range t.processes {
 		if !slices.Contains(except, pid) {
-			p.release()
+			p.setFrozen(false)
 		}
 	}
 }

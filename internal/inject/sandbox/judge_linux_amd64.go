@@ -49,6 +49,17 @@ var uses = map[uintptr][][6]uint64{
 	unix.SYS_WRITE:        {{2, pointer, 1}},
 }
 
+// forkUses has the calls of a SnapshotFork.
+var forkUses = map[uintptr][6]uint64{
+	unix.SYS_CLONE:           {unix.CLONE_FILES},
+	unix.SYS_CLOSE_RANGE:     {0, 1<<32 - 1, unix.CLOSE_RANGE_UNSHARE},
+	unix.SYS_KILL:            {2, uint64(unix.SIGKILL)},
+	unix.SYS_MMAP:            {pointer, page, 0, unix.MAP_FIXED | unix.MAP_SHARED | unix.MAP_ANONYMOUS, ^uint64(0)},
+	unix.SYS_PRCTL:           {unix.PR_SET_NAME, pointer},
+	unix.SYS_RT_SIGTIMEDWAIT: {pointer, 0, pointer, 8},
+	unix.SYS_WAIT4:           {2, 0, unix.WALL},
+}
+
 // What some parts of lull cannot do without.
 var (
 	knockCalls  = []uintptr{unix.SYS_RT_SIGPROCMASK, unix.SYS_FUTEX, unix.SYS_GETPID, unix.SYS_GETTID}
@@ -63,7 +74,7 @@ var (
 func (s *State) Add(filter []bpf.RawInstruction) {
 	program, _ := bpf.Disassemble(filter)
 	machine, err := bpf.NewVM(program)
-	for number := range uintptr(SharingFork) {
+	for number := range uintptr(SnapshotFork) {
 		tries := uses[number]
 		if tries == nil {
 			tries = make([][6]uint64, 1)
@@ -78,6 +89,11 @@ func (s *State) Add(filter []bpf.RawInstruction) {
 	for _, flags := range []uint64{sharingFlags, sharingFlags | unix.CLONE_PIDFD} {
 		if !s.Forbidden.Has(unix.SYS_CLONE) && !allows(machine, unix.SYS_CLONE, [6]uint64{flags, 0, pointer, pointer}) {
 			s.Forbidden.add(SharingFork)
+		}
+	}
+	for number, args := range forkUses {
+		if !s.Forbidden.Has(unix.SYS_CLONE) && !allows(machine, number, args) {
+			s.Forbidden.add(SnapshotFork)
 		}
 	}
 }

@@ -13,6 +13,9 @@ const callCount = 512
 // SharingFork is no call's number. It stands for a clone with which a child shares its parent's memory, and that is no vfork.
 const SharingFork = callCount - 1
 
+// SnapshotFork likewise stands for all the calls that make and keep a snapshot's fork, besides a thread's.
+const SnapshotFork = SharingFork - 1
+
 // Has reports whether a call is in the set.
 func (c Calls) Has(number uintptr) bool { return c[number/8]&(1<<(number%8)) != 0 }
 

@@ -89,6 +89,15 @@ func (t *Tracee) closeChannel() {
 	}
 }
 
+// MemoryFile makes the process open a new memfd with a short name, and returns the descriptor.
+func (t *Tracee) MemoryFile(name string) (uint64, error) {
+	_, err := t.WriteAt([]byte(name+"\x00"), int64(t.scratch()))
+	if err != nil {
+		return 0, err
+	}
+	return t.Syscall(unix.SYS_MEMFD_CREATE, t.scratch(), unix.MFD_CLOEXEC)
+}
+
 const scratchBytes = 256
 
 // scratch returns the address of unused stack, with room for a fileMessage or a short path.

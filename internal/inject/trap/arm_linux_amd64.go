@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"os"
 	"sync/atomic"
 
@@ -153,9 +152,7 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 func (p *Process) describe(t *trigger, b Breakpoint, loss uint32) {
 	t.loss, t.listedFaults = loss, b.ListedFaults
 	t.id, t.mode, t.holdsReply = joinEdition(b.ID, b.Edition), uint8(b.Mode), b.HoldsReply
-	if t.waits = 1; b.Patient {
-		t.waits = math.MaxUint8
-	}
+	t.waits = max(1, b.Waits)
 	if b.Counter != nil {
 		t.counter, t.epoch = p.header.counters+b.Counter.at, b.Counter.Epoch.Load()
 	}

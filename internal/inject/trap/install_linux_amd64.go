@@ -86,12 +86,11 @@ func (p *Process) share(t *tracee.Tracee) (err error) {
 	return p.makeScratch(t)
 }
 
-// makeScratch maps a file with no name, which the agent can read after the process
+// makeScratch maps a file with no path, which the agent can read after the process
 // has ended. A sandbox may allow only plain memory, which goes with the process.
 func (p *Process) makeScratch(t *tracee.Tracee) (err error) {
 	const size, readWrite = uint64(unsafe.Sizeof(scratch{})), unix.PROT_READ | unix.PROT_WRITE
-	noName := p.header.base + uint64(unsafe.Offsetof(sharedFile{}.parks))
-	if fd, err := t.Syscall(unix.SYS_MEMFD_CREATE, noName, unix.MFD_CLOEXEC); err == nil {
+	if fd, err := t.MemoryFile("lull-copies"); err == nil { // by that name, a snapshot knows that it is not the program's
 		// The agent sets the size: past its own limit on files, the process would die of SIGXFSZ.
 		if path := proc.Path(p.pid, fmt.Sprint("fd/", fd)); os.Truncate(path, int64(size)) == nil {
 			p.scratch, _ = os.Open(path) // or else it is read in the process

@@ -1,6 +1,9 @@
 package trap
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // The stub knows only its own process. These let the agent, which knows the whole
 // host, make hits cheaper for a while. Times are those of Hit.Real.
@@ -12,6 +15,14 @@ func (p *Process) Postpone(id uint32, edition uint8, until int64) {
 			t.postponed.Store(max(until, t.postponed.Load()))
 		}
 	})
+}
+
+// ForgiveDebt lets threads wait again after a long park has run out, since the agent is not absent after all.
+func (p *Process) ForgiveDebt() {
+	if p.use() {
+		defer p.done()
+		atomic.StoreInt64(&p.header.debtEnd, 0)
+	}
 }
 
 // HushTime is how long Hush lasts.

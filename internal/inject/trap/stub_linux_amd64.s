@@ -347,8 +347,11 @@ copied:
 	CMOVQLT SI, CX
 	SUBQ    CX, AX
 	JLE     unpark
-	CMPQ    AX, header_parkLimit(R12)   // longer only if the process was frozen
-	CMOVQGT header_parkLimit(R12), AX
+	MOVBQZX frame_waits(BP), CX
+	ORL     $1, CX
+	IMULQ   header_parkLimit(R12), CX
+	CMPQ    AX, CX                      // longer only if the process was frozen
+	CMOVQGT CX, AX
 	IMULQ   $const_expiredCost, AX
 	MOVQ    header_debtEnd(R12), CX
 	CMPQ    CX, SI

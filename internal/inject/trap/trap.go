@@ -86,8 +86,8 @@ type Breakpoint struct {
 	// HoldsReply makes a thread that is copied also delay the reply to its request,
 	// as token.Process.HoldReply does, so that a late agent still finds the callers.
 	HoldsReply bool
-	// Patient makes a Capture wait 255 park limits, for a hit that is rare and must not be missed.
-	Patient bool
+	// Waits, if it is over 1, is how many park limits a thread with no hold waits, for a hit that must not be missed.
+	Waits uint8
 	// Whole says that the places' conditions leave nothing to be tested afterwards. Its hits are Met.
 	Whole bool
 	// ListedFaults is how many passes each place lists, as Faulted, for each cond.Fault under cond.FirstUnlisted.

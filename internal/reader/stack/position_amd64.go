@@ -141,6 +141,10 @@ func (r *Reader) locateRunning(g Goroutine) (*Position, error) {
 	}) {
 		return nil, ErrSwitching // its saved position is being rewritten
 	}
+	isSeen := i >= 0 || slices.ContainsFunc(threads, func(t target.Frozen) bool { return systemStack.Contains(t.Registers.SP()) })
+	if !isSeen && slices.ContainsFunc(threads, func(t target.Frozen) bool { return t.Unseen }) {
+		return nil, target.ErrRunning
+	}
 	return nil, nil
 }
 

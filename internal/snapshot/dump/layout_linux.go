@@ -27,6 +27,10 @@ type layout struct {
 	wanted []image.Range
 	// external is the part of that which lies in files or shared memory, and away is the part that is not in the page tables.
 	external, away []image.Range
+	// shared has the mappings that a fork would share, and written those of them that the process may have written.
+	shared, written []image.Range
+	// writable has the private mappings that are.
+	writable []image.Range
 	// globals are the executable's variables, and the values that `set` has made.
 	globals []image.Range
 	// data has those too, and the variables of plugins and libraries.
@@ -53,6 +57,11 @@ type listing struct {
 
 // readLayout wants no page that the process has never touched, since reading one would charge it to the process.
 func readLayout(from Source, list lister) (layout, error) {
+	return readSome(from, list, func(*listing, mapping) bool { return true })
+}
+
+// readSome lists the pages of only some mappings.
+func readSome(from Source, list lister, isListed func(*listing, mapping) bool) (layout, error) {
 	pid := from.PID
 	mappings, err := readMappings(pid)
 	if err != nil {
@@ -73,6 +82,9 @@ func readLayout(from Source, list lister) (layout, error) {
 	// The smallest come first, so that a large one cannot use up what they need.
 	slices.SortStableFunc(mappings, func(a, b mapping) int { return cmp.Compare(a.Size, b.Size) })
 	for _, m := range mappings {
+		if !isListed(&l, m) {
+			continue
+		}
 		if err := l.addMapping(m); err != nil {
 			return layout{}, err
 		}
@@ -80,7 +92,7 @@ func readLayout(from Source, list lister) (layout, error) {
 	assigned := within(pagesOf(from.Assigned), l.mapped)
 	l.wanted, l.globals, l.data = append(l.wanted, assigned...), append(l.globals, assigned...), append(l.data, assigned...)
 	l.addExternal(first(l.putAway, &l.fileRoom), true)
-	for _, ranges := range []*[]image.Range{&l.zero, &l.wanted, &l.external, &l.away, &l.data} {
+	for _, ranges := range []*[]image.Range{&l.zero, &l.wanted, &l.external, &l.away, &l.data, &l.written} {
 		*ranges = image.Merge(*ranges)
 	}
 	return l.layout, nil
@@ -89,6 +101,11 @@ func readLayout(from Source, list lister) (layout, error) {
 // survey takes the mappings in the order of their addresses.
 func (l *listing) survey(m mapping) {
 	l.mapped = add(l.mapped, m.Range)
+	if m.shared {
+		l.shared = add(l.shared, m.Range)
+	} else if m.writable && m.isMemory() {
+		l.writable = add(l.writable, m.Range)
+	}
 	if m.code && !m.shared && !m.isAnonymous() {
 		l.programs[m.file] = true
 	}
@@ -121,7 +138,7 @@ func (l *listing) addMapping(m mapping) error {
 		listed = add(listed, r)
 		switch s := pages.state; {
 		case s&guard != 0:
-		case s&zeroed != 0, s == present|ofFile && m.isAnonymous(): // the huge page of zeros is the only one there that is not its own
+		case pages.areZeros(m):
 			l.zero = append(l.zero, r)
 		case s&present == 0:
 			l.wanted, l.away = append(l.wanted, r), append(l.away, r)
@@ -162,6 +179,7 @@ func (l *listing) addFile(m mapping, present, absent []image.Range) {
 	case l.isExecutable(m), m.code && !m.shared: // no variable is there
 		return
 	case mayBeWritten:
+		l.written = append(l.written, m.Range)
 		l.addExternal(present, false)
 	default:
 		l.addExternal(first(present, &l.fileRoom), false)

@@ -31,6 +31,11 @@ type run struct {
 	state      state
 }
 
+// areZeros reports whether they are the kernel's pages of zeros. The huge one is the only page of an anonymous mapping that is not its own.
+func (r run) areZeros(in mapping) bool {
+	return r.state&zeroed != 0 || r.state == present|ofFile && in.isAnonymous()
+}
+
 // A lister yields, in order, the pages of a mapping that are in the page tables. It returns how far it has looked.
 type lister func(pagemap *os.File, m mapping, limit *budget.Budget, yield func(run)) (end uint64, _ error)
 

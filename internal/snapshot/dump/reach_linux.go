@@ -43,9 +43,13 @@ type searchedPage struct {
 	searched uint64 // a bit for each unit
 }
 
+func newSearch(from Source, wanted []image.Range, r *room) *search {
+	return &search{from: from, wanted: wanted, room: r, pages: map[uint64]*searchedPage{}, goroutines: map[uint64]bool{}}
+}
+
 // reach gives half of the room to the request, and the rest to the globals.
 func reach(from Source, l layout, r *room) []image.Range {
-	s := &search{from: from, wanted: l.wanted, room: r, pages: map[uint64]*searchedPage{}, goroutines: map[uint64]bool{}}
+	s := newSearch(from, l.wanted, r)
 	pages := r.size() / snapshot.PageSize
 	s.follow(from.Roots(), pages/2)
 	for _, p := range s.pages { // what they point to has left the queue

@@ -40,6 +40,9 @@ func readPages(from Source, had, pages, away []image.Range, r *room) ([]image.Ra
 	reader := &reading{from: from}
 	var reads errgroup.Group
 	reads.SetLimit(threads)
+	if from.isBesideServices {
+		reads.SetLimit(1)
+	}
 	offset := int(snapshot.SizeOf(had))
 	start := func(ranges []image.Range, read func([]piece) error) {
 		var batch []piece

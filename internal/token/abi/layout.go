@@ -58,6 +58,8 @@ type LullCore struct {
 	// Tags is set once a request has come with a tag, or has been picked.
 	Tags uint64
 	Gate LullGate
+	// HoldUntil is written by the agent. A reply that is held may wait until this time of the monotonic clock, if that is longer than usual.
+	HoldUntil uint64
 }
 
 // A LullMarkedCall lets a step name the servers that it could not enter.

@@ -272,7 +272,7 @@ func LullHold(in *LullInbound) {
 	if atomic.Load64(hold) != in.ID {
 		return
 	}
-	for limit := nanotime() + lullHoldLimit - lullHoldPoll; atomic.Load64(hold) == in.ID && nanotime() < limit; {
+	for limit := max(nanotime()+lullHoldLimit, int64(atomic.Load64(&lullCore.HoldUntil))) - lullHoldPoll; atomic.Load64(hold) == in.ID && nanotime() < limit; {
 		timeSleep(lullHoldPoll)
 	}
 	atomic.Cas64(hold, in.ID, 0)

@@ -1,0 +1,154 @@
+package snapshots
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/fleettest"
+)
+
+// forks counts the children of the services, living or not.
+func (a atlas) forks() (count int) {
+	for _, p := range a.processes {
+		for _, tid := range rig.Must(proc.Threads(p.Pid)) {
+			children, _ := proc.Read(p.Pid, fmt.Sprintf("task/%d/children", tid)) // the thread may have ended
+			count += len(strings.Fields(string(children)))
+		}
+	}
+	return count
+}
+
+func frameOf(u rig.User, hit, function string) string {
+	return fmt.Sprint(slices.IndexFunc(rig.Ask[api.Stack](u, "stack", "--hit", hit).Frames, func(f api.Frame) bool { return f.Function == function }))
+}
+
+func TestASnapshotNeedsNoPauseAndNoOtherHost(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{Proxies: true, Hosts: 3}, 0)
+	u := a.Admin
+	a.Network.Cut("h3")
+	rig.Must(a.Until(t.Context(), func(s api.Status) bool { return s.Hosts[2].Silent }))
+	hit := awaitStored(u, a.take(u, 7, "router", route, "--snapshot"))
+	equal(t, "the hit", fmt.Sprint(hit.Kind, hit.Kept, hit.Note), "snapshottrue")
+	equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frameOf(u, hit.ID, "main.front")), `"c7"`)
+	equal(t, "the count of a side call that has ended since", u.Print("main.served.v", "--hit", hit.ID, "--process", "ledger"), "1")
+	equal(t, "whether it says that the fleet was paused", rig.Ask[api.SnapshotList](u, "snapshots").Snapshots[0].Paused, false)
+	equal(t, "whether the audit log has a pause", strings.Contains(u.Do("audit"), " pause "), false)
+	rig.Until(t, "the forks have been collected", func() bool { return a.forks() == 0 })
+	equal(t, "the processes", len(rig.Must(a.Status(t.Context())).Processes), 3)
+}
+
+// A stop on the same line keeps the thread there, so both are of one point.
+func TestAForkAnswersAsAStopDoes(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u := a.Admin
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
+	u.Do("break", "router", route, "--times", "1")
+	answer := a.ask(7)
+	stop, c := u.Wait().ID, u.API()
+	hit := awaitStored(u, awaitHits(u, b.ID)[0])
+	questions := expressions(t.Context(), c, 1000, "main.cities", "main.ring", "main.errLost", "main.served")
+	live := askAll(c, stop, questions)
+	u.Finish()
+	has(t, answer(), "24c7")
+	equal(t, "whether it was copied as a stop is", rig.Ask[api.SnapshotList](u, "snapshots").Snapshots[0].Paused, false)
+	compare(t, "from forks", askAll(c, hit.ID, questions), live)
+}
+
+func TestALargeProcessIsCopiedInAPauseOrInPart(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u := a.Admin
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
+	fleettest.Stop(a.processes[0])
+	a.launch(0, "front", 110, 0)
+	has(t, a.ask(7)(), "24c7")
+	hit := awaitHits(u, b.ID)[0]
+	has(t, hit.Note, "front: only the", "too many to fork unnoticed", "--pause")
+	equal(t, "its request's value", u.Print("r.URL.RawQuery", "--hit", hit.ID, "--frame", frameOf(u, hit.ID, "main.front")), `"from=c7"`)
+	far, err := u.Run(t.Context(), "print", "main.ballast[50][70000]", "--hit", hit.ID, "--process", "front")
+	has(t, fmt.Sprint(far, err), "not captured")
+
+	b = rig.Ask[api.Breakpoint](u, "break", "front", fmt.Sprint("main.go:", lineOf("// ASK")), "--snapshot")
+	has(t, b.Warning, "its snapshots pause the fleet", "front")
+	has(t, a.ask(8)(), "27c8")
+	for _, hit := range []api.Hit{awaitHits(u, b.ID)[0], a.take(u, 9, "router", route, "--snapshot", "--pause")} {
+		equal(t, "a far value", awaitStored(u, hit).Note+u.Print("main.ballast[50][70000]", "--hit", hit.ID, "--process", "front"), "51")
+	}
+	has(t, u.Do("snapshots"), " ran ", " paused ", " paused ")
+}
+
+func TestARequestWaitsForNoSlowHost(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{Proxies: true, CoordinatorArgs: []string{"--snapshot-wait", "1s"}}, 0)
+	u := a.Admin
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
+	a.Network.Set("h1", fleettest.Conditions{Delay: 1200 * time.Millisecond}) // the caller's
+	has(t, a.ask(8)(), "27c8")
+	a.Network.Heal()
+	late := awaitHit(u, b.ID, 0)
+	has(t, late.Note, "front: not copied, since")
+	equal(t, "its city", u.Print("start.Name", "--hit", late.ID), `"c8"`)
+	frames := rig.Ask[api.Stack](u, "stack", "--hit", late.ID).Frames
+	if gap := frames[len(frames)-1].Gap; gap != api.GapTooLate && gap != api.GapUnreachable {
+		t.Errorf("its caller is %q", gap)
+	}
+
+	b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
+	agent := rig.Must(a.Hosts[1].AgentPID(t.Context()))
+	rig.Halt(t, agent)
+	has(t, a.ask(7)(), "24c7")
+	_ = syscall.Kill(agent, syscall.SIGCONT) // unless its watchdog has ended it
+	missed := awaitHit(u, b.ID, 0)
+	equal(t, "the hit", fmt.Sprint(missed.Kind, missed.Kept, missed.LetGo), "capturefalse true")
+	has(t, missed.Note, "it has no snapshot, because")
+	rig.Until(t, "a later pass has taken its place", func() bool {
+		a.ask(9)()
+		return slices.ContainsFunc(awaitHits(u, b.ID), func(hit api.Hit) bool { return hit.Kept })
+	})
+}
+
+func TestALostSnapshotDoesNotUseUpItsBreakpoint(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u := a.Admin
+	killAgent := func() { rig.Check(t, syscall.Kill(rig.Must(a.Hosts[1].AgentPID(t.Context())), syscall.SIGKILL)) }
+	checkTakenAgain := func(b api.Breakpoint) {
+		t.Helper()
+		rig.Must(a.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == 3 && len(s.Readers) > 0 }))
+		rig.Until(t, "the hit has given its place back, and the breakpoint is armed", func() bool {
+			list := rig.Ask[api.BreakpointList](u, "breakpoints").Breakpoints
+			return awaitHits(u, b.ID)[0].LetGo && len(list) == 1 && list[0].Armed == 1 && list[0].Warning == ""
+		})
+		has(t, a.ask(8)(), "27c8")
+		equal(t, "the city of the next", u.Print("start.Name", "--hit", awaitStored(u, awaitHit(u, b.ID, 1)).ID), `"c8"`)
+		rig.Until(t, "the breakpoint has ended", func() bool { return len(rig.Ask[api.BreakpointList](u, "breakpoints").Breakpoints) == 0 })
+	}
+	for _, fault := range []func(){killAgent, func() { a.Coordinator.Crash(); rig.Check(t, a.Coordinator.Restart()) }} {
+		b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
+		killReader := a.haltReader()
+		has(t, a.ask(7)(), "24c7")
+		equal(t, "whether it is storing", awaitHits(u, b.ID)[0].Storing, true)
+		equal(t, "the breakpoints meanwhile", len(rig.Ask[api.BreakpointList](u, "breakpoints").Breakpoints), 0)
+		fault()
+		killReader()
+		checkTakenAgain(b)
+	}
+
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--record", "2")
+	killReader := a.haltReader() // which plans its first step
+	answer := a.ask(7)
+	rig.Until(t, "its pause has begun", func() bool { return strings.Contains(u.Do("audit"), " pause ") })
+	killAgent()
+	killReader()
+	has(t, answer(), "24c7")
+	checkTakenAgain(b)
+}

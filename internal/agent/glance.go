@@ -1,0 +1,268 @@
+package agent
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/agent/lend"
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/pass"
+	"lull.example/lull/internal/agent/pause"
+	"lull.example/lull/internal/agent/uplink"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/trap"
+)
+
+const (
+	// A pass is glanced at before it is known to be a hit, since its request cannot wait for a slow disk or reader.
+	// These are how long it first waits for its verdict: if passes are rare, and if they are not.
+	rareWait, commonWait = 200 * time.Microsecond, 10 * time.Millisecond
+	// verdictLimit is how long its forks then wait.
+	verdictLimit = hostapi.DumpLife / 2
+	// slowestPark is how many times its limit a thread waits in real time, under a clock that is slow or stands still.
+	slowestPark = 16
+
+	tooManyGlances = "its passes came so fast that snapshots were delaying requests for half of the time"
+	tooLateGlance  = "its host was too busy to copy it in the time that a request may wait"
+)
+
+// A glance takes a pass's snapshot while the fleet runs. Each of the request's processes is forked, and the thread waits
+// only for that. If it runs out of time, its reply is delayed a little longer. Both waits end by themselves.
+type glance struct {
+	pass    *visit
+	name    string        // of its own process's copy
+	isRare  bool          // no other pass of its breakpoint has waited lately
+	began   time.Duration // in fleet time
+	unpark  func()
+	verdict context.Context
+	end     context.CancelFunc
+
+	starting sync.Once
+	// These are final once starting is done.
+	isStarted bool
+	isInTime  bool // the request stayed until all was forked
+	err       error
+}
+
+// admitGlance returns nil if a pass is not to be glanced at, and why not if that was its only way to a snapshot. It must not wait.
+func (a *hitService) admitGlance(v *visit) (_ *glance, refusal string) {
+	switch isHeld := v.Outcome == trap.Held; {
+	case !v.intent.Snapshot || v.intent.Record > 0, isHeld && !a.steps.FleetRuns():
+		return nil, ""
+	case !a.uplink.Connected():
+		return nil, pause.ErrUnheard.Error()
+	case !isHeld && v.Outcome != trap.Parked, !v.Member.Traps.IsParked(v.Hit):
+		if v.Outcome == trap.Parked { // the agent is here after all, so threads may wait for half of the time
+			time.AfterFunc(2*v.intent.ParkLimit()-v.age(), v.Member.Traps.ForgiveDebt)
+		}
+		return nil, tooLateGlance
+	}
+	done, isRare := a.glanceTime.begin(int(v.Breakpoint), v.intent.ParkLimit(), time.Now())
+	if done == nil {
+		return nil, tooManyGlances
+	}
+	parked, unpark := context.WithCancel(a.ctx)
+	g := &glance{pass: v, name: rand.Text(), began: a.fleetTime() - v.age(), isRare: isRare || v.intent.Selects(), unpark: unpark}
+	g.verdict, g.end = context.WithTimeout(a.ctx, verdictLimit)
+	go func() {
+		g.keepParked(parked)
+		done(time.Now())
+	}()
+	return g, ""
+}
+
+// keepParked grants the thread its wait bit by bit, in fleet time, so that the wait ends in time whoever stalls.
+func (g *glance) keepParked(ctx context.Context) {
+	v, a := g.pass, g.pass.hits
+	limit, own := v.intent.ParkLimit(), time.Duration(members.WaitsOf(v.intent))*trap.DefaultParkLimit
+	for ; ctx.Err() == nil; notify.Sleep(ctx, trap.DefaultParkLimit) {
+		age := v.age() // first, so that a stall between the two readings grants too little
+		left := limit - (a.fleetTime() - g.began)
+		if !v.Member.Traps.ExtendBy(v.Hit, min(age+left, slowestPark*limit)-own) {
+			v.Member.Traps.ForgiveDebt()
+			return
+		}
+	}
+}
+
+// startSoon starts the glance if a verdict takes a while. The caller must not touch the pass's stacks until stop has returned.
+func (g *glance) startSoon(isLikely bool) (stop func()) {
+	if g == nil {
+		return func() {}
+	}
+	wait := commonWait
+	if isLikely && g.isRare {
+		wait = rareWait
+	}
+	timer := time.AfterFunc(wait, g.take)
+	return func() {
+		if !timer.Stop() {
+			g.take()
+		}
+	}
+}
+
+// take returns once the request's processes have been forked, and the request has gone on.
+func (g *glance) take() {
+	g.starting.Do(func() {
+		g.isStarted = true
+		var traced *image.Image
+		if traced, g.err = g.pass.copyStacks(); g.err == nil {
+			g.err = g.forkAll(traced)
+		}
+	})
+}
+
+func (g *glance) forkAll(traced *image.Image) error {
+	v, a, local := g.pass, g.pass.hits, g.pass.Member.Local
+	replies := callerSearch{pass: v}
+	defer replies.releaseReplies()
+	replies.holdReply(traced.Chain)
+	g.prolongHold()
+	var ownErr error
+	var own sync.WaitGroup
+	own.Go(func() {
+		_, ownErr = a.copies.Glance(a.ctx, hostapi.DumpRequest{Start: v.At(), Name: g.name})
+		if ownErr != nil && !v.Member.Traps.IsParked(v.Hit) {
+			ownErr = trap.ErrNotParked
+		}
+	})
+	surveyed, _ := lend.SurveyHit(v.Member, traced) // a plain build has no callers
+	surveyed.Callers = a.copies.FollowLinks(a.ctx, surveyed.Callers...)
+	_, err := uplink.Call(g.verdict, &a.uplink, hostapi.Sight, hostapi.Sighting{Name: g.name, At: v.At(), Surveyed: surveyed})
+	own.Wait()
+	g.isInTime = v.Member.Traps.IsParked(v.Hit) || replies.stillHolds(traced.Chain)
+	if err != nil {
+		return pause.ErrUnheard
+	}
+	a.binaries.KeepSoon(local)
+	// A capture needs the thread. And the callers of a failing request fail in turn, so it must have its number first.
+	if ownErr == nil && v.intent.Location != api.AtError {
+		g.release()
+	}
+	return ownErr
+}
+
+func (g *glance) release() {
+	g.unpark()
+	g.pass.Release()
+}
+
+// prolongHold gives a held reply whatever is left of its request's wait.
+func (g *glance) prolongHold() {
+	v, local := g.pass, g.pass.Member.Local
+	records, err := local.CallRecords(local)
+	if err != nil || local.Clocks == nil {
+		return
+	}
+	_, now := local.Clocks() // first, so that a stall between the two readings grants too little
+	left := v.intent.SnapshotWait() - (v.hits.fleetTime() - g.began)
+	_ = records.HoldRepliesUntil(local, now+int64(left)) // it fails only if the process has gone
+}
+
+// keep makes a snapshot of a pass that is a hit, and lists it. Otherwise it says why not.
+func (g *glance) keep() (refusal string) {
+	v, a := g.pass, g.pass.hits
+	switch g.take(); {
+	case errors.Is(g.err, trap.ErrNotParked):
+		return tooLateGlance
+	case g.err != nil:
+		v.failsAlways = !errors.Is(g.err, pause.ErrUnheard)
+		return g.err.Error()
+	}
+	g.release()
+	v.noteRequest(v.stacks)
+	v.record.Kind = api.HitSnapshot
+	_, err := uplink.Insist(g.verdict, &a.uplink, hostapi.KeepSighting, hostapi.SightingVerdict{Name: g.name, Hit: &v.record.Hit, IsInTime: g.isInTime})
+	if err != nil {
+		return "the coordinator was lost as it was taken"
+	}
+	g.end()
+	v.glance = nil
+	a.listSnapshot(v)
+	return ""
+}
+
+// endSpentGlance abandons a pass's glance once it cannot become a snapshot.
+func (v *visit) endSpentGlance() {
+	g, a, next := v.glance, v.hits, v.state.Next()
+	if g == nil || v.state.Holds() && next <= pass.Stop {
+		return
+	}
+	v.glance = nil
+	g.unpark()
+	g.end()
+	if !g.isStarted {
+		return
+	}
+	_, _ = a.copies.DropDump(a.ctx, g.name)
+	go uplink.Call(a.ctx, &a.uplink, hostapi.KeepSighting, hostapi.SightingVerdict{Name: g.name}) //nolint:errcheck // or else the forks expire
+	if next == pass.Capture && g.err == nil {                                                     // its thread has gone on
+		v.uncaptured(v.state.Refusal())
+	}
+}
+
+// verdictContext ends when a pass can wait no longer to be tested or counted.
+func (v *visit) verdictContext() context.Context {
+	if v.glance != nil {
+		return v.glance.verdict
+	}
+	return v.Context()
+}
+
+// A timeShare lets each breakpoint keep some thread waiting for half of the time. Its zero value is ready.
+type timeShare struct {
+	mu    sync.Mutex
+	debts map[int]*timeDebt
+}
+
+// A timeDebt grows while some thread waits, and shrinks as fast while none does.
+type timeDebt struct {
+	waiting int
+	owed    time.Duration
+	asOf    time.Time
+}
+
+func (d *timeDebt) update(now time.Time) {
+	if d.waiting > 0 {
+		d.owed += now.Sub(d.asOf)
+	} else {
+		d.owed = max(0, d.owed-now.Sub(d.asOf))
+	}
+	d.asOf = now
+}
+
+// begin admits a wait of at most some limit, and returns what ends it, or nil. It also reports whether nothing was owed.
+func (s *timeShare) begin(breakpoint int, limit time.Duration, now time.Time) (done func(time.Time), isFirst bool) {
+	const burst = 4 // limits
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.debts, func(_ int, d *timeDebt) bool {
+		d.update(now)
+		return d.waiting == 0 && d.owed == 0
+	})
+	if s.debts == nil {
+		s.debts = map[int]*timeDebt{}
+	}
+	if isFirst = s.debts[breakpoint] == nil; isFirst {
+		s.debts[breakpoint] = &timeDebt{asOf: now}
+	}
+	d := s.debts[breakpoint]
+	if d.owed > burst*limit {
+		return nil, false
+	}
+	d.waiting++
+	return func(now time.Time) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		d.update(now)
+		d.waiting--
+	}, isFirst
+}

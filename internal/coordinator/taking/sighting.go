@@ -1,0 +1,172 @@
+package taking
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/token"
+)
+
+const (
+	// sightLimit is how long a snapshot waits for a silent host that has one of its request's callers.
+	sightLimit = 4 * time.Second
+	// servingLimit is that for any other host, which may serve one of its side calls.
+	servingLimit = time.Second
+)
+
+var errTooLate = errors.New("not copied, since its request went on before its host was reached; --pause waits for every host")
+
+// A sighting finds a request's processes while the fleet runs, and has each host glance at its own. Their copies are made later, from those glances.
+type sighting struct {
+	walk
+	at      hostapi.Start
+	glanced map[uint64]*glanced // by incarnation; guarded by the walk until its work is over
+}
+
+type glanced struct {
+	hosts.Resident
+	request  hostapi.DumpRequest
+	returned bool // its call had, by the time of the glance
+	err      error
+}
+
+func (c *Service) newSighting(at hostapi.Start) *sighting {
+	s := &sighting{at: at, glanced: map[uint64]*glanced{}}
+	s.fleet, s.walker = c.Reach, s
+	return s
+}
+
+// survey asks only for the callers, which is quick. The other calls come with the glance.
+func (s *sighting) survey(ctx context.Context, process hosts.Resident, start hostapi.Start) hostapi.Surveyed {
+	links, _ := hosts.Ask(ctx, hostapi.LinksAbove, process, start.Link) // the glance meets any error
+	return hostapi.Surveyed{Callers: links}
+}
+
+func (s *sighting) serving(ctx context.Context, host *hosts.Link, calls []token.Link) ([]hostapi.Serves, error) {
+	ctx, cancel := context.WithTimeout(ctx, servingLimit)
+	defer cancel()
+	return hosts.Ask(ctx, hostapi.Serving, hosts.Resident{Link: host}, calls)
+}
+
+func (s *sighting) take(ctx context.Context, process hosts.Resident, request hostapi.DumpRequest) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.glanced[request.Incarnation] != nil {
+		if !request.Link.IsZero() { // the request passes through it twice
+			s.work.Go(func() {
+				found, _ := hosts.Ask(ctx, hostapi.SurveyRunning, process, request.Link) // its glance meets any error
+				s.follow(ctx, found)
+			})
+		}
+		return
+	}
+	request.Name, request.HasBuild = rand.Text(), s.fleet.Readers.Has(process.Build)
+	g := &glanced{Resident: process, request: request}
+	s.glanced[request.Incarnation] = g
+	s.work.Go(func() {
+		reply, err := hosts.Ask(ctx, hostapi.Glance, process, request)
+		g.returned, g.err = reply.Returned, err
+		s.follow(ctx, reply.Surveyed)
+	})
+}
+
+// drop ends the glances, which would otherwise expire.
+func (s *sighting) drop(ctx context.Context) {
+	for _, g := range s.glanced {
+		go hosts.Ask(ctx, hostapi.DropDump, g.Resident, g.request.Name) //nolint:errcheck // as above
+	}
+}
+
+// Sight answers the call of that name.
+func (c *Service) Sight(ctx context.Context, request hostapi.Sighting) (api.None, error) {
+	own, err := c.Reach.OwnProcess(ctx, request.At.Incarnation)
+	if err != nil {
+		return api.None{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, sightLimit)
+	defer cancel()
+	s := c.newSighting(request.At)
+	s.glanced[own.Incarnation] = &glanced{Resident: own, request: hostapi.DumpRequest{Start: request.At, Name: request.Name}}
+	s.follow(ctx, request.Surveyed)
+	s.work.Wait()
+	c.sightings.Store(request.Name, s)
+	time.AfterFunc(hostapi.DumpLife, func() { c.sightings.Delete(request.Name) })
+	return api.None{}, nil
+}
+
+// KeepSighting answers the call of that name.
+func (c *Service) KeepSighting(ctx context.Context, verdict hostapi.SightingVerdict) (api.None, error) {
+	_, err := c.Reach.Calling(ctx)
+	if err != nil {
+		return api.None{}, err
+	}
+	found, _ := c.sightings.LoadAndDelete(verdict.Name)
+	switch s, isKnown := found.(*sighting); {
+	case isKnown && verdict.Hit == nil:
+		s.drop(c.Ctx)
+	case isKnown:
+		if !verdict.IsInTime {
+			s.noteLate()
+		}
+		by := access.HolderOf(c.Reach.Orders.Get().Intents.ByID[verdict.Hit.Breakpoint])
+		by.User = verdict.Hit.Owner // the breakpoint may have ended
+		c.adopt(s, by, *verdict.Hit)
+	case verdict.Hit != nil && c.Floor.JobOf(verdict.Hit.ID) == nil:
+		err = rpc.Errorf(rpc.NotFound, "another coordinator had that snapshot")
+	}
+	return api.None{}, err
+}
+
+// noteLate says that the request went on too soon. So a call that had returned by its glance may have been in flight at the hit.
+func (s *sighting) noteLate() {
+	s.unasked = true
+	for _, g := range s.glanced {
+		if g.returned {
+			g.err = errTooLate
+		}
+	}
+}
+
+func (c *Service) adopt(s *sighting, by floor.Holder, hit api.Hit) {
+	c.Floor.Tell(floor.Adopt{Hit: &floor.Hit{Hit: hit, Holder: by, At: s.at, Reading: s}})
+}
+
+// A Root is a process to copy. If G is not zero, it is the address of a goroutine whose request's other processes are copied too.
+type Root struct{ Incarnation, G uint64 }
+
+// TakeNow takes a snapshot with no breakpoint and no pause, and lists its hit, which is in the first root. It returns once that can be read.
+func (c *Service) TakeNow(ctx context.Context, by floor.Holder, hit api.Hit, roots ...Root) (api.Hit, error) {
+	sight, cancel := context.WithTimeout(ctx, sightLimit)
+	defer cancel()
+	s := c.newSighting(hostapi.Start{Incarnation: roots[0].Incarnation})
+	for _, root := range roots {
+		s.take(sight, c.Hosts.Find(root.Incarnation), hostapi.DumpRequest{Start: hostapi.Start{Incarnation: root.Incarnation}, G: root.G})
+	}
+	s.work.Wait()
+	s.noteLate() // nothing has held the request
+	hit.Kind = api.HitSnapshot
+	c.adopt(s, by, hit)
+	taken, err := c.awaitReadableHit(c.Ctx, hit.ID)
+	if err != nil {
+		return api.Hit{}, err
+	}
+	if !taken.Kept {
+		return api.Hit{}, rpc.Errorf(rpc.Failed, "%s", taken.Note)
+	}
+	record := taken.Of(hostapi.HitRecord{Hit: hit})
+	go func() {
+		outcome, err := c.awaitOutcome(c.Ctx, hit.ID)
+		if err == nil {
+			c.Hits.KeepSoon(hit.Host, outcome.Of(record), func(error) {}) // the database reports its own trouble
+		}
+	}()
+	return record.Hit, c.Hits.Keep(hit.Host, record)
+}

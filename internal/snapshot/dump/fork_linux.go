@@ -1,0 +1,72 @@
+package dump
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/family"
+)
+
+// forkPeriod is how often a fork is renewed, and its memory looked at.
+const forkPeriod = 100 * time.Millisecond
+
+var errForkGone = errors.New("its fork ended before it was read")
+
+// A fork is a process's memory as it was, as package family describes it.
+type fork struct {
+	id  proc.ID
+	end context.CancelFunc
+	// memory waits until the fork can be read.
+	memory func() (*os.File, error)
+}
+
+// keepFork renews a fork until its end is called. Each page that the parent writes meanwhile is charged twice
+// to the parent's cgroup, so the fork also ends once that has less than some bytes to spare.
+func keepFork(id proc.ID, leastSpare int64) *fork {
+	ctx, end := context.WithCancel(context.Background())
+	f := &fork{id: id, end: end}
+	f.memory = sync.OnceValues(func() (*os.File, error) { return f.open(ctx) })
+	go func() {
+		pidfd, err := id.Open()
+		if err != nil {
+			return
+		}
+		defer unix.Close(pidfd)
+		for notify.Sleep(ctx, forkPeriod); ctx.Err() == nil && proc.SpareMemoryOf(id.Pid) >= leastSpare; notify.Sleep(ctx, forkPeriod) {
+			_ = unix.PidfdSendSignal(pidfd, family.ForkRenewal, nil, 0) // these fail only if it has ended
+		}
+		_ = unix.PidfdSendSignal(pidfd, unix.SIGKILL, nil, 0)
+	}()
+	return f
+}
+
+func (f *fork) open(ctx context.Context) (*os.File, error) {
+	for !f.isReady() {
+		if ctx.Err() != nil || !f.id.Alive() {
+			return nil, errForkGone
+		}
+		notify.Sleep(ctx, time.Millisecond)
+	}
+	_ = os.WriteFile(proc.Path(f.id.Pid, "oom_score_adj"), []byte("1000"), 0) // so that the kernel kills it before any service
+	memory, err := os.Open(proc.Path(f.id.Pid, "mem"))
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = memory.Close() })
+	if !f.id.Alive() { // so the pid may be another's
+		return nil, errForkGone
+	}
+	return memory, nil
+}
+
+func (f *fork) isReady() bool {
+	name, _ := proc.Read(f.id.Pid, "comm")
+	return string(name) == family.ForkName+"\n"
+}
