@@ -11,6 +11,7 @@ The editor's console runs the prompt's own table, in the editor's session. Only 
 Many commands are also Go expressions: `stack -all`, `p *x`, `next`. A prefix, as Delve's `dlv `, would settle that, but nobody finds it. So a variable of that name wins, and a lone letter is never a command.
 
 Editors ask for threads before the stack, so a list of 100,000 goroutines would delay every stop. The list is read beside the requests, and one that takes over 20 ms follows with an event.
+With that many, on two busy cores, the stack came 22 ms after the stop and the threads 1.6 s later. Delve's clients ask for goroutines in pages, each of which took 1.3 s until the list was kept for the stop.
 
 ## Delve's API
 

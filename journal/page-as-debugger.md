@@ -21,6 +21,7 @@ so one frame's values never stand under another's name. A step renumbers frames,
 The log has indexes by breakpoint, owner and trace. Indexes by group, process and kind would double the index writes of every hit, and need a migration.
 So a search by those alone reads backward, 5,000 entries a call, and the page goes on until it has a screenful. After that it asks only for what is newer than its cursor, newest first,
 so a logpoint with thousands of hits a second costs a viewer 50 rows a poll.
+A search by kind through 42,000 hits took 0.85 s in the browser, on two cores, with or without 2,000 more arriving each second. A full log of 2 million was not tried; at that rate it takes 40 s.
 
 ## No stops from the page
 

@@ -17,7 +17,7 @@ type Goroutine struct {
 	State   string
 	Frames  []api.Frame // shared with the others of its stack, and never empty
 	// Title is its innermost frame of the program's own code, or else the function that it began with.
-	Title api.Frame
+	Title *api.Frame
 }
 
 // Start returns the outermost frame, but for the runtime's own.
@@ -29,17 +29,17 @@ func (g Goroutine) Start() api.Frame {
 	return g.Frames[last]
 }
 
-// Unmerge lists goroutines one by one. Those in the program's own code come first, and of those the newest, which most likely serve requests.
+// Unmerge lists goroutines one by one.
 func Unmerge(stacks []api.GoroutineStack) (all []Goroutine) {
 	for _, stack := range stacks {
 		g := Goroutine{State: stack.State, Frames: stack.Frames}
 		if len(g.Frames) == 0 {
 			g.Frames = []api.Frame{{Function: "?", Library: true}}
 		}
-		g.Title = g.Start()
+		g.Title = new(g.Start())
 		own := slices.IndexFunc(g.Frames, api.Frame.IsOwn)
 		if own >= 0 {
-			g.Title = g.Frames[own]
+			g.Title = &g.Frames[own]
 		}
 		for _, member := range stack.Members {
 			for _, id := range member.IDs {
@@ -48,11 +48,18 @@ func Unmerge(stacks []api.GoroutineStack) (all []Goroutine) {
 			}
 		}
 	}
-	rank := map[bool]int{false: 0, true: 1}
-	slices.SortFunc(all, func(a, b Goroutine) int {
-		return cmp.Or(rank[a.Title.Library]-rank[b.Title.Library], cmp.Compare(a.Process, b.Process), cmp.Compare(b.ID, a.ID))
-	})
 	return all
+}
+
+// ByInterest puts goroutines in the program's own code first, and of those the newest, which most likely serve requests.
+func ByInterest(a, b Goroutine) int {
+	switch {
+	case a.Title.Library == b.Title.Library:
+		return cmp.Or(cmp.Compare(a.Process, b.Process), cmp.Compare(b.ID, a.ID))
+	case a.Title.Library:
+		return 1
+	}
+	return -1
 }
 
 // GoMembers returns the Go processes of a group, or of all for AnyGroup. It fails if there are none.

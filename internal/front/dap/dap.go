@@ -55,6 +55,7 @@ type adapter struct {
 	waiting     []string                 // snapshots that it has yet to show
 	foreignStop uint64                   // the last stop for someone else that was mentioned
 	stepping    *stepping
+	endListing  func()   // cancels the latest reading of goroutines
 	targets     []string // the groups that were last offered to step into, after ""
 	lastID      int
 }
@@ -66,6 +67,7 @@ func Serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer) er
 
 func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, admit func(string) error) error {
 	a := &adapter{connect: connect, admit: admit, out: out, firstLine: 1, firstColumn: 1, breakpoints: map[string][]*breakpoint{}, texts: map[string]string{}}
+	a.endListing = func() {}
 	defer func() {
 		if a.session != nil { // the editor has gone without a disconnect request
 			a.session.Abandon()

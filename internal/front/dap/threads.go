@@ -44,7 +44,11 @@ type listing struct {
 func (a *adapter) listGoroutines(ctx context.Context, processes []string) {
 	result, c, group, hit := make(chan listing, 1), a.session.Client, a.options.Group, a.stop.hitID()
 	a.stop.listing, a.stop.hasListed = result, true
+	a.endListing() // or quick steps in a large process would pile them up
+	ctx, cancel := context.WithCancel(ctx)
+	a.endListing = cancel
 	go func() {
+		defer cancel()
 		var err error
 		if processes == nil {
 			processes, err = pausedProcesses(ctx, c, group)
@@ -58,7 +62,9 @@ func (a *adapter) listGoroutines(ctx context.Context, processes []string) {
 			})
 		}
 		reads.Wait()
-		result <- listing{client.Unmerge(slices.Concat(stacks...)), errors.Join(append(errs, err)...)}
+		all := client.Unmerge(slices.Concat(stacks...))
+		slices.SortFunc(all, client.ByInterest)
+		result <- listing{all, errors.Join(append(errs, err)...)}
 	}()
 }
 
@@ -143,7 +149,7 @@ func (a *adapter) threads(ctx context.Context, _ anything) (any, error) {
 		if t.thread == thread {
 			all = nil
 		}
-		name := fmt.Sprintf("%s goroutine %d: %s (%s)", t.Process, t.ID, render.FrameName(t.Title), t.State)
+		name := fmt.Sprintf("%s goroutine %d: %s (%s)", t.Process, t.ID, render.FrameName(*t.Title), t.State)
 		all = append(all, protocol.Thread{Id: t.thread, Name: render.Escape(name)})
 	}
 	return protocol.ThreadsResponseBody{Threads: all}, nil

@@ -18,12 +18,13 @@ var errRunning = errors.New("the fleet is running; set a breakpoint and continue
 
 // A stop is what the client reads: the fleet while its user holds it, or a snapshot.
 type stop struct {
-	number   uint64 // the fleet's, and zero in a snapshot
-	hit      string // empty after a halt
-	process  string
-	thread   thread
-	selected goroutine
-	stacks   map[int64]stack // by goroutine, as they are asked for
+	number     uint64 // the fleet's, and zero in a snapshot
+	hit        string // empty after a halt
+	process    string
+	thread     thread
+	selected   goroutine
+	stacks     map[int64]stack    // by goroutine, as they are asked for
+	goroutines []client.Goroutine // by rising id, once they are asked for
 }
 
 type state struct {

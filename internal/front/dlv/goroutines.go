@@ -30,7 +30,7 @@ type goroutineTest struct {
 }
 
 func (test goroutineTest) passes(g goroutine) (bool, error) {
-	const currentLoc, userLoc, startLoc, label, running, user = 1, 2, 4, 5, 6, 7
+	const currentLoc, userLoc, startLoc, label, running, user, channel = 1, 2, 4, 5, 6, 7, 8
 	has := func(l location) bool {
 		return strings.Contains(fmt.Sprintf("%s:%d in %s", l.File, l.Line, l.Function["name"]), test.Arg)
 	}
@@ -49,23 +49,33 @@ func (test goroutineTest) passes(g goroutine) (bool, error) {
 		matches = g.Labels["state"] == "running"
 	case user:
 		matches = true // the runtime's own are never listed
+	case channel: // Delve asks this whenever it prints a channel
+		return false, errors.New("lull does not list the goroutines that wait on a channel")
 	default:
 		return false, errors.New("lull filters goroutines by curloc, userloc, startloc, label, running and user")
 	}
 	return matches != test.Negated, nil
 }
 
+// goroutines reads them once for each stop, since clients ask for them a page at a time.
 func (s *session) goroutines(ctx context.Context) ([]client.Goroutine, error) {
 	if s.stop == nil {
 		return nil, errRunning
 	}
-	list, err := api.GetGoroutines.Call(ctx, s.rpc, api.GoroutinesRequest{Hit: s.stop.hit, Process: s.stop.process})
-	return client.Unmerge(list.Stacks), err
+	if s.stop.goroutines == nil {
+		list, err := api.GetGoroutines.Call(ctx, s.rpc, api.GoroutinesRequest{Hit: s.stop.hit, Process: s.stop.process})
+		if err != nil {
+			return nil, err
+		}
+		s.stop.goroutines = client.Unmerge(list.Stacks)
+		slices.SortFunc(s.stop.goroutines, func(a, b client.Goroutine) int { return cmp.Compare(a.ID, b.ID) })
+	}
+	return s.stop.goroutines, nil
 }
 
 func (s *session) describe(g client.Goroutine) goroutine {
 	view := goroutine{ID: g.ID, Labels: map[string]string{"process": g.Process, "state": g.State}}
-	view.CurrentLoc, view.UserCurrentLoc, view.StartLoc = s.locationOf(g.Frames[0]), s.locationOf(g.Title), s.locationOf(g.Start())
+	view.CurrentLoc, view.UserCurrentLoc, view.StartLoc = s.locationOf(g.Frames[0]), s.locationOf(*g.Title), s.locationOf(g.Start())
 	if g.ID == s.stop.thread.GoroutineID {
 		view.ThreadID = threadID
 	}
@@ -83,7 +93,6 @@ func (s *session) listGoroutines(ctx context.Context, in goroutinesRequest) (any
 		return nil, errors.New("lull does not group goroutines here; `lull goroutines` merges them by their stacks")
 	}
 	all, err := s.goroutines(ctx)
-	slices.SortFunc(all, func(a, b client.Goroutine) int { return cmp.Compare(a.ID, b.ID) })
 	views := []goroutine{}
 	for _, g := range api.PageOf(all, api.Page{Start: in.Start, Count: in.Count}) {
 		views = append(views, s.describe(g))
@@ -121,8 +130,9 @@ func (s *session) pickGoroutine(ctx context.Context) (state, error) {
 	s.stop.process = members[0].Name
 	all, err := s.goroutines(ctx)
 	if len(all) > 0 {
-		s.stop.thread.GoroutineID = all[0].ID
-		s.stop.selected = s.describe(all[0])
+		likeliest := slices.MinFunc(all, client.ByInterest)
+		s.stop.thread.GoroutineID = likeliest.ID
+		s.stop.selected = s.describe(likeliest)
 		s.stop.thread.location = s.stop.selected.CurrentLoc
 	}
 	return s.state(), err
