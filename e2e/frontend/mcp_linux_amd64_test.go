@@ -84,7 +84,7 @@ func TestACodingAgentStepsIfItsUserAllows(t *testing.T) {
 	a := s.startCodingAgent("--allow-holds")
 	a.use("set_breakpoint", stop, "Breakpoint 1")
 	price := s.order(6)
-	a.use("wait_for_hit", object{"breakpoint": 1}, "stop")
+	a.use("wait_for_hit", object{"breakpoint": 1}, "stop", "Read this stop as hit")
 	step := regexp.MustCompile(`as hit (\S+)\.`).FindStringSubmatch(a.use("step", object{"kind": "next"}, "Stepped", "as hit"))[1]
 	a.use("locals", object{"hit": step}, "cents = 43")
 	a.use("continue", object{}, "unning")

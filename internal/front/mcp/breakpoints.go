@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -12,6 +13,9 @@ import (
 )
 
 const usualWait, longestWait = 30, 600 // seconds
+
+// longestStopping bounds the wait for a stop that is listed, since it may also be over already.
+const longestStopping = 10 * time.Second
 
 type breakInput struct {
 	Group     string `json:"group" jsonschema:"a group that status lists, or * for each that has the location"`
@@ -123,9 +127,25 @@ func (a *agent) waitForHit(u use, in waitInput) error {
 	case err == nil:
 		a.cursors.Store(in.Breakpoint, list.Next)
 		u.writeHits(list)
+		u.awaitStop(list.Hits)
 	case ctx.Err() != nil:
 		u.out.Linef("No new hit in %d s. Send a request that reaches it, or see whether list_breakpoints still has it.", seconds)
 		return nil
 	}
 	return err
+}
+
+// awaitStop waits until a stop can be stepped. It is listed sooner, before every host has stopped.
+func (u use) awaitStop(hits []api.Hit) {
+	if !slices.ContainsFunc(hits, func(hit api.Hit) bool { return hit.Kind == api.HitStop && !hit.LetGo }) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(u.ctx, longestStopping)
+	defer cancel()
+	state, err := api.Wait.Call(ctx, u.fleet, api.None{})
+	if err != nil {
+		u.out.Linef("The fleet is not stopped now.")
+		return
+	}
+	u.writeState(state)
 }
