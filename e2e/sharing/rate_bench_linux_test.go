@@ -20,7 +20,7 @@ func BenchmarkClockUnderCaptures(b *testing.B) {
 	for i := range 50 {
 		hundred = append(hundred,
 			api.BreakpointSpec{Capture: true, Condition: fmt.Sprint("parcel.Order%100 == ", 2*i)},
-			api.BreakpointSpec{Log: "{parcel.Order}", Condition: fmt.Sprint("parcel.ID%100 == ", 2*i+1)})
+			api.BreakpointSpec{Log: "{parcel.Order}", Condition: fmt.Sprint("parcel.Order%100 == ", 2*i+1)})
 	}
 	for _, specs := range [][]api.BreakpointSpec{{{Capture: true}}, hundred} {
 		b.Run(fmt.Sprint(len(specs)), func(b *testing.B) {
