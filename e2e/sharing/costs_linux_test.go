@@ -3,6 +3,7 @@ package sharing
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -47,4 +48,15 @@ func TestStatusNamesWhoseWorkCostsTheFleetTime(t *testing.T) {
 	if lag := rig.Must(c.Status(t.Context())).Clock.LagSeconds; sum > 1.1*lag || sum < status.Clock.LagSeconds/2 {
 		t.Errorf("the clock is %.2f s behind, and the costs are %+v", lag, status.Costs)
 	}
+}
+
+func TestAPauseForASlowReaderIsChargedToItsBreakpoint(t *testing.T) {
+	c := startCounters(t)
+	c.Invite("ada", api.RoleDebug).Do("break", "counter", "main.serve", "--if", `word+"." == "never."`)
+	reader := rig.Must(c.Status(t.Context())).Readers[0].PID
+	rig.Halt(t, reader)
+	reply := c.send(0, "word", "")
+	rig.Until(t, "the pause is charged", func() bool { return c.costOf("ada", api.CauseHold).Breakpoint == 1 })
+	_ = syscall.Kill(reader, syscall.SIGCONT) // unless the coordinator has ended it
+	<-reply
 }

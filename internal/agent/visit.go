@@ -249,7 +249,7 @@ func (v *visit) testInPause() {
 		}
 		v.part = a.partOf(v.Member, m)
 		question := v.question(v.part, true)
-		question.Holds = true
+		question.Holds, question.Breakpoint = true, int(v.Breakpoint)
 		reading, err := a.readPass(v.verdictContext(), question)
 		if err != nil {
 			v.state.Refused("no reader answered in time to test its condition")

@@ -15,6 +15,11 @@ func (c *coordinator) joinReader(ctx context.Context, request readerapi.JoinRequ
 	return api.None{}, c.readers.Join(ctx, request, access.CallerOf(ctx).From)
 }
 
+func (c *coordinator) readPasses(ctx context.Context, request hostapi.PassList) (hostapi.ReadingList, error) {
+	defer c.costs.ChargeTests(request.Passes)()
+	return c.stacks.ReadPasses(ctx, request)
+}
+
 // maxRequestBytes limits a user's request, and so every expression and name in it.
 const maxRequestBytes = 64 << 10
 
@@ -100,7 +105,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.Unclaim.Handle(mux, limit, host, c.pauses.Unclaim)
 	hostapi.ReportStep.Handle(mux, limit, host, c.steps.ReportStep)
 	hostapi.Callers.Handle(mux, hostapi.MaxRequestBytes, host, c.stacks.CopyCallers)
-	hostapi.ReadPasses.Handle(mux, hostapi.MaxRequestBytes, host, c.stacks.ReadPasses)
+	hostapi.ReadPasses.Handle(mux, hostapi.MaxRequestBytes, host, c.readPasses)
 	hostapi.GetRoots.Handle(mux, limit, host, c.stacks.GetRoots)
 	hostapi.Keep.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.Keep)
 	return mux

@@ -71,6 +71,8 @@ type Pass struct {
 	For token.Selector `json:"for,omitzero"`
 	// Holds says that the fleet waits for the answer.
 	Holds bool `json:"holds,omitempty"`
+	// Breakpoint is charged with that wait.
+	Breakpoint int `json:"charged,omitempty"`
 }
 
 // IsOptional reports whether the reader is asked only for a trace id, without which a capture is still whole.

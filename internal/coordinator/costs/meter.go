@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/horizon"
 	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/token"
 )
 
@@ -25,6 +26,7 @@ type Meter struct {
 
 	mu     sync.Mutex // taken before the floor's, the clock's and the hosts'
 	ledger Ledger
+	tested []int     // the breakpoints whose conditions are being tested in a pause
 	at     time.Time // of the last sample
 	lag    time.Duration
 	// These are the last causes that stood. They also pay for the clock's return to its full rate.
@@ -45,6 +47,24 @@ func (m *Meter) Sample(context.Context) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.sample()
+}
+
+// ChargeTests charges a pause to the breakpoint whose pass the fleet waits for, until done is called.
+func (m *Meter) ChargeTests(passes []hostapi.Pass) (done func()) {
+	if len(passes) != 1 || !passes[0].Holds { // such a pass is sent alone
+		return func() {}
+	}
+	id := passes[0].Breakpoint
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.tested = append(m.tested, id)
+	m.sample()
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		i := slices.Index(m.tested, id)
+		m.tested = slices.Delete(m.tested, i, i+1)
+	}
 }
 
 // Costs is for a status.
@@ -91,6 +111,9 @@ func (m *Meter) onFloor() Shares {
 			cause.Breakpoint, cause.Reason = state.Hit.Breakpoint, ""
 		}
 		shares[cause]++
+	}
+	for _, id := range m.tested {
+		shares[api.Cause{Kind: api.CauseHold, User: m.Orders.Get().Intents.ByID[id].Owner, Breakpoint: id, Reason: "while a reader tests its condition"}]++
 	}
 	for _, job := range m.Floor.Jobs() {
 		switch {
