@@ -1,7 +1,6 @@
 package sharing
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -11,7 +10,6 @@ import (
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/agent/peers"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -24,11 +22,9 @@ func TestACommandOnACutOffHostStartsWithoutItsSilentPeer(t *testing.T) {
 
 // The host has had time to find out that its peer is silent.
 func TestACommandLongAfterACutMeetsItsTimeLimit(t *testing.T) {
-	var showed error
 	if !commandSucceedsAfterACut(t, 3*peers.Timeout, "1.5") {
-		showed = errors.New("it did not succeed within 1.5 s")
+		t.Error("it did not succeed within 1.5 s")
 	}
-	knownbug.Expect(t, "cut-host-stalls-command", showed)
 }
 
 // commandSucceedsAfterACut starts a Go command some time after its host was cut off, with a limit in seconds.

@@ -1,6 +1,6 @@
 # On a host that is cut off, a Go command takes 2 s of its parent's clock
 
-Fixed for later commands. For one that starts just after the cut, a [stated limit](../../docs/limits.md). Open for a first command that comes long after.
+Fixed for later commands. For one that starts just after the cut, a [stated limit](../../docs/limits.md).
 
 Found by a model tester of the fix for [supervised-start-unarmed](supervised-start-unarmed.md).
 
@@ -14,13 +14,14 @@ So the start either waits, or goes ahead unarmed though the answer was on its wa
 Only the length is a choice (`peers.Timeout`). A wait of 20 ms, and then one of 500 ms, let a supervisor's worker start unarmed, which is worse.
 One of 1 s would do the same after a single lost SYN.
 
-**What that does not prove.** Only a command's own question marks a peer as silent, so the first command waits even an hour after the cut. A host could ask its peers as soon as it loses the coordinator, and would then know within 2 s.
+**A first command long after the cut** still waited, since only a command's own question marked a peer as silent. An agent now calls its peers once the coordinator has not answered for 2 s, and again every 10 s.
+Those are the same 16 that a command asks, so a large fleet makes no more calls for each host than a small one. A peer counts as silent only after a second with no answer, and only until it answers.
 
 **Tests.** `TestASilentPeerIsWatchedUntilItAnswers` in `internal/agent/peers`. `TestACommandOnACutOffHostStartsWithoutItsSilentPeer` in `e2e/sharing` shows that the first wait ends.
-`TestACommandLongAfterACutMeetsItsTimeLimit` is an expected failure.
+`TestACommandLongAfterACutMeetsItsTimeLimit` shows the late one.
 
 **Cost.** One call each 2 s to each silent peer.
 
-**Tried.** An agent that the coordinator had not answered for 250 ms called its peers in the background, to find the silent ones before a command did. A command that came 4 s after the cut then met its limit, in both runs.
+**Tried first.** An agent that the coordinator had not answered for 250 ms called its peers in the background, to find the silent ones before a command did. A command that came 4 s after the cut then met its limit, in both runs.
 One that came at once still missed it, as the background call needs the same 2 s. It was not kept. Every host would call every other whenever the coordinator restarts. And a peer that had been
 silent for a moment would not be waited for by a start that now waits for it, which trades a late command for an unarmed worker.

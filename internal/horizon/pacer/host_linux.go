@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/horizon"
@@ -148,6 +149,13 @@ func (h *Host) Running() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.running
+}
+
+// Unanswered returns the age of the last probe that a coordinator has answered.
+func (h *Host) Unanswered() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return time.Duration(h.core.Unanswered())
 }
 
 // Over returns the highest pause that the host knows to be over. It is up to date when Thaw is called.
