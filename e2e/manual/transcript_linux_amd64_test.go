@@ -14,7 +14,7 @@ const root = "../../"
 var (
 	consoleBlock = regexp.MustCompile("(?ms)^```console\n(.*?)^```")
 	promptSign   = regexp.MustCompile(`^(\$|\(lull\)) `)
-	hitID        = regexp.MustCompile(`\b[0-9a-f]{12}-\d+`)
+	hitID        = regexp.MustCompile(`\b[0-9a-f]{12}(-|\.\d+\.)\d+`) // or a request's
 	frameNumber  = regexp.MustCompile(`^ *(\d+)  \S+\.\S+ +\S+\.go:\d+$`)
 )
 
@@ -36,6 +36,7 @@ var varying = regexp.MustCompile(strings.Join([]string{
 	`^ *\d+  shipping\.|^Frame \d+`,       // frames' numbers
 	`\b(ID|Order|Lane|Weight|Grams): \d+`, // of Fernhill's orders
 	`-(auto)?[0-9a-f][0-9a-f-]*\b`,        // the ends of processes' names
+	`\b\d+\.\ds\b`,                        // ages
 	`\bh\d\b`,                             // hosts
 	`\d+ process(es)?`,                    // the autoscaler adds some
 	`\d\d:\d\d:\d\d\.\d+`,                 // times of day

@@ -1,7 +1,6 @@
 package requests
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -111,24 +110,15 @@ func TestUnderLoadNoRequestIsMixedWithAnother(t *testing.T) {
 	const clients, wanted = 16, 2000
 	o := threeDesks(t)
 	var began, ended sync.Map // of times, by operation
-	ctx, stop := context.WithCancel(t.Context())
-	var load sync.WaitGroup
-	defer load.Wait()
-	defer stop()
-	for c := range clients {
-		load.Go(func() {
-			for n := 0; ctx.Err() == nil; n++ {
-				path := fmt.Sprintf("%s/%s/%d-%d", strings.Repeat("/via", c%3), []string{"red", "red", "blue"}[n%3], c, n)
-				began.Store("GET "+path, time.Now())
-				_ = o.get(ctx, 0, path) // it fails only as the load stops
-				ended.Store("GET "+path, time.Now())
-			}
-		})
-	}
+	o.load(clients, func(client, n int) string {
+		path := fmt.Sprintf("%s/%s/%d-%d", strings.Repeat("/via", client%3), []string{"red", "red", "blue"}[n%3], client, n)
+		began.Store("GET "+path, time.Now())
+		return path
+	}, func(path string) { ended.Store("GET "+path, time.Now()) })
 	connection, placed, operations := o.Admin.API(), map[string]int{}, map[string]string{}
 	for placed["red"]+placed["blue"] < wanted || placed["red"] == 0 {
 		asked := time.Now()
-		list := rig.Must(api.GetRequests.Call(ctx, connection, api.RequestsRequest{}))
+		list := rig.Must(api.GetRequests.Call(t.Context(), connection, api.RequestsRequest{}))
 		if len(list.Unlisted) > 0 {
 			t.Fatalf("not listed: %+v", list.Unlisted)
 		}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -63,6 +64,21 @@ func (o *office) get(ctx context.Context, desk int, path string, headers ...stri
 // send leaves a request to the first desk in flight.
 func (o *office) send(path string, headers ...string) {
 	go func() { _ = o.get(o.T.Context(), 0, path, headers...) }() // it ends with the test
+}
+
+// load has each of some clients send one request after another, until the test ends.
+func (o *office) load(clients int, next func(client, n int) (path string), answered func(path string)) {
+	var running sync.WaitGroup
+	o.T.Cleanup(running.Wait)
+	for c := range clients {
+		running.Go(func() {
+			for n := 0; o.T.Context().Err() == nil; n++ {
+				path := next(c, n)
+				_ = o.get(o.T.Context(), 0, path) // it fails only as the test ends
+				answered(path)
+			}
+		})
+	}
 }
 
 func (o *office) list(flags ...string) api.RequestList {

@@ -1,5 +1,7 @@
 package api
 
+import "lull.example/lull/internal/base/rpc"
+
 // RequestsRequest picks among the requests in flight. The zero value picks all.
 type RequestsRequest struct {
 	OlderMS int64 `json:"older_ms,omitempty"`
@@ -55,4 +57,18 @@ type Unlisted struct {
 	Host    string `json:"host"`
 	Process string `json:"process,omitempty"`
 	Why     string `json:"why"`
+}
+
+// TakeSnapshot takes one now, with no breakpoint, and returns once it can be read. It needs RoleSnapshot.
+var TakeSnapshot = rpc.NewMethod[TakeRequest, Taken]("take-snapshot")
+
+// TakeRequest names a request by its id, or else a group, which may be AnyGroup.
+type TakeRequest struct {
+	Request string `json:"request,omitempty"`
+	Group   string `json:"group,omitempty"`
+}
+
+// Taken has the hit of a new snapshot, which has no breakpoint.
+type Taken struct {
+	Hit Hit `json:"hit"`
 }

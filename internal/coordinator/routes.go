@@ -60,6 +60,7 @@ func (c *coordinator) routes() http.Handler {
 	api.Clear.Handle(mux, limit, c.atWork(snapshot), confirmed(c, c.breakpoints.Clear))
 	api.GetSaved.Handle(mux, limit, snapshot, c.taking.GetSaved)
 	api.Discard.Handle(mux, limit, snapshot, c.taking.Discard)
+	api.TakeSnapshot.Handle(mux, limit, snapshot, c.requests.TakeSnapshot)
 	api.Pause.Handle(mux, limit, c.atWork(debug), c.pauses.Pause)
 	api.Continue.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(debug)), c.pauses.Resume)
 	api.Step.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(debug)), c.steps.Step)

@@ -115,7 +115,8 @@ func (c *coordinator) wire() {
 		Ctx: c.ctx, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs, Audit: c.audit,
 		Clock: c.clock, Floor: c.floor, Reach: c.reach, Stacks: c.stacks, Backlog: &c.backlog,
 	}
-	c.requests = &requests.Service{Orders: c.orders, Hosts: c.hosts, Reach: c.reach, Floor: c.floor, Stacks: c.stacks}
+	c.requests = &requests.Service{Orders: c.orders, Hosts: c.hosts, Reach: c.reach, Floor: c.floor, Stacks: c.stacks, Clock: c.clock, Taking: c.taking}
+	c.pauses.KeepPause = c.requests.KeepPause
 	c.sources = &sources.Service{
 		Store: c.sourceFiles, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs,
 		Reach: c.reach,

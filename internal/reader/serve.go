@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
 )
 
 func (r *reader) routes() http.Handler {
@@ -27,6 +28,7 @@ func (r *reader) routes() http.Handler {
 	readerapi.Source.Handle(mux, limit, r.guard, r.source)
 	readerapi.Symbols.Handle(mux, limit, r.guard, r.symbols)
 	readerapi.CallSites.Handle(mux, limit, r.guard, r.callSites)
+	readerapi.Serves.Handle(mux, limit, r.guard, r.serves)
 	readerapi.Workers.Handle(mux, limit, r.guard, r.workers)
 	readerapi.PlanLeg.Handle(mux, limit, r.guard, r.planLeg)
 	readerapi.Roots.Handle(mux, limit, r.guard, r.roots)
@@ -162,6 +164,13 @@ func (r *reader) symbols(ctx context.Context, about readerapi.About[api.SymbolsR
 
 func (r *reader) callSites(ctx context.Context, about readerapi.About[[]uint64]) ([][]api.Frame, error) {
 	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) ([][]api.Frame, error) { return p.CallSites(about.Request) })
+}
+
+func (r *reader) serves(ctx context.Context, about readerapi.About[token.RequestID]) (bool, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (bool, error) {
+		records, err := p.CallRecords()
+		return err == nil && records.Serves(about.Request), err
+	})
 }
 
 func (r *reader) workers(ctx context.Context, about readerapi.About[readerapi.WorkersRequest]) ([]stitch.Worker, error) {

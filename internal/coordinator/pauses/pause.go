@@ -38,6 +38,8 @@ type Service struct {
 	Stacks      *stacks.Service
 	Breakpoints *breakpoints.Service
 	Steps       *steps.Service
+	// KeepPause stores a snapshot of a fleet that was paused by hand.
+	KeepPause func(context.Context) (api.Hit, error)
 
 	// IdleLimit is how long a user who does nothing may keep others waiting.
 	IdleLimit time.Duration
@@ -143,16 +145,24 @@ func (c *Service) Resume(ctx context.Context, request api.ContinueRequest) (api.
 
 // keepStop leaves the stop as it is, so that one which cannot be kept is not lost.
 func (c *Service) keepStop(ctx context.Context, stop uint64) (api.Hit, error) {
+	if state := c.Floor.State(); state.State == api.Paused && state.Hit == nil && state.Stop == stop {
+		kept, err := c.KeepPause(ctx)
+		return kept, notKept(err)
+	}
 	who := access.CallerOf(ctx)
 	begun, err := c.Floor.Ask(floor.Keep{User: who.User, Session: who.Session, Stop: stop}, func() error { return c.Tickets.CheckRevoked(ctx) })
 	if err != nil {
 		return api.Hit{}, err
 	}
 	kept, err := begun.Job.Await(ctx)
-	if err != nil {
-		err = rpc.Errorf(rpc.Failed, "the stop could not be kept, so the fleet was not resumed: %v", err)
+	return kept, notKept(err)
+}
+
+func notKept(err error) error {
+	if err == nil {
+		return nil
 	}
-	return kept, err
+	return rpc.Errorf(rpc.Failed, "the stop could not be kept, so the fleet was not resumed: %v", err)
 }
 
 // ResumeForShutdown spares the fleet the seconds that it would take to resume by itself.

@@ -1,4 +1,4 @@
-// Package requests lists the requests in flight across the fleet, with no pause.
+// Package requests lists the requests in flight across the fleet, and their goroutines, and takes snapshots of them. It needs no pause.
 //
 // Each agent reads its running processes. This package joins their inbound calls by their links, follows each
 // request down to its innermost goroutine, and has a reader name that place.
@@ -14,11 +14,13 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/stacks"
+	"lull.example/lull/internal/coordinator/taking"
 	"lull.example/lull/internal/token"
 )
 
@@ -29,6 +31,8 @@ type Service struct {
 	Reach  *reach.Service
 	Floor  *floor.Floor
 	Stacks *stacks.Service
+	Clock  *clock.Clock
+	Taking *taking.Service
 
 	users sync.Map // of names, by token.Tag
 }
@@ -53,7 +57,6 @@ func (c *Service) GetRequests(ctx context.Context, request api.RequestsRequest) 
 		return api.RequestList{}, err
 	}
 	found := c.survey(ctx)
-	slices.SortFunc(found.roots, func(a, b *hop) int { return cmp.Compare(b.age(), a.age()) })
 	paths := make([]path, len(found.roots))
 	for i, root := range found.roots {
 		paths[i] = root.descend()

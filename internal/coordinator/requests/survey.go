@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -19,7 +20,7 @@ const hostTimeout = 2 * time.Second
 
 // A survey is what the hosts have said of their requests.
 type survey struct {
-	roots    []*hop
+	roots    []*hop // the oldest first
 	unlisted []api.Unlisted
 	took     time.Duration // to read all processes once
 }
@@ -84,6 +85,7 @@ func (c *Service) survey(ctx context.Context) (s survey) {
 	var orphans []*hop
 	s.roots, orphans = join(hops, others)
 	s.adopt(ctx, orphans)
+	slices.SortFunc(s.roots, func(a, b *hop) int { return cmp.Compare(b.age(), a.age()) })
 	return s
 }
 

@@ -166,7 +166,13 @@ func (c *Service) NoSnapshot(hit string) error {
 	return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot, so only its own stack can be read; take one with `break --snapshot` or `continue --keep`", hit)
 }
 
+// isAtBreakpoint is false for a snapshot that was taken with none.
+func (s Scene) isAtBreakpoint() bool { return s.Moment.Thread.Hit.Seq != 0 }
+
 func (s Scene) start() hostapi.Start {
+	if !s.isAtBreakpoint() {
+		return hostapi.Start{Incarnation: s.Moment.Incarnation, Goroutine: s.Moment.Hit.Goroutine}
+	}
 	return hostapi.Start{Incarnation: s.Moment.Incarnation, Hit: s.Moment.Thread.Hit.Seq}
 }
 
@@ -258,7 +264,7 @@ func ReadIn[Request, Reply any](ctx context.Context, s Scene, method rpc.Method[
 	defer cancel()
 	read := func(at readerapi.Kept) (Reply, error) {
 		subject := readerapi.Subject{Process: member.Process, Kept: &at}
-		if incarnation == s.Moment.Incarnation {
+		if incarnation == s.Moment.Incarnation && s.isAtBreakpoint() {
 			at.Hit = &s.Moment.Thread
 		}
 		if twin := s.Reach.TwinOf(incarnation, member.Process.Build); twin != nil {
@@ -285,6 +291,15 @@ func ReadIn[Request, Reply any](ctx context.Context, s Scene, method rpc.Method[
 		return reply, rpc.Errorf(rpc.Unavailable, "the copy of %s is still on host %s, which does not answer", member.Process.Name, member.Process.Host)
 	}
 	return reply, err
+}
+
+// ReadKept asks a reader about the process of a snapshot's hit.
+func ReadKept[Request, Reply any](ctx context.Context, c *Service, hit string, method rpc.Method[readerapi.About[Request], Reply], request Request) (reply Reply, _ error) {
+	s, err := c.sceneOf(ctx, hit)
+	if s.Kept == nil {
+		return reply, cmp.Or(err, c.NoSnapshot(hit))
+	}
+	return ReadIn(ctx, s, method, s.Moment.Incarnation, request)
 }
 
 var errNotKept = rpc.Errorf(rpc.NotFound, "that process is not in this snapshot")

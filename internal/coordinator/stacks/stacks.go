@@ -89,6 +89,9 @@ func (c *Service) stack(ctx context.Context, request api.StackRequest) (r record
 		r.Hit, r.Snapshot, r.Lacks = new(r.in.Moment.Hit), true, LacksOf(r.in.Moment)
 		r.Processes = r.in.processNames()
 		r.Frames, err = r.in.KeptStack(ctx, request.Detail)
+		if !r.in.isAtBreakpoint() {
+			r.Opening = stitch.OwnFrame(r.Frames)
+		}
 		return r, err
 	}
 	hit, err := c.liveHit(request.Hit)

@@ -13,7 +13,7 @@ import (
 )
 
 func snapshotCommands() []*cobra.Command {
-	return []*cobra.Command{snapshotsCommand(), stepsCommand(), saveCommand(), openCommand(), discardCommand()}
+	return []*cobra.Command{snapshotCommand(), snapshotsCommand(), stepsCommand(), saveCommand(), openCommand(), discardCommand()}
 }
 
 // needsHit defines --hit, and returns the check that it has a value.
@@ -25,6 +25,22 @@ func needsHit(cmd *cobra.Command, hit *string) func(*invocation) error {
 		}
 		return nil
 	}
+}
+
+func snapshotCommand() *cobra.Command {
+	var request api.TakeRequest
+	cmd := &cobra.Command{Use: "snapshot --request ID | --group GROUP", Short: "Take a snapshot now, with no breakpoint"}
+	client.TakeFlags(cmd.Flags(), &request)
+	cmd.MarkFlagsMutuallyExclusive("request", "group")
+	return asking(cmd, api.TakeSnapshot, &request, func(*invocation) error {
+		if request == (api.TakeRequest{}) {
+			return usageError(cmd, "say what to copy with --request or --group")
+		}
+		return nil
+	}, func(in *invocation, taken api.Taken) {
+		in.out.Hit(taken.Hit)
+		in.out.Linef("`lull stack --hit %s` reads it.", taken.Hit.ID)
+	})
 }
 
 func snapshotsCommand() *cobra.Command {

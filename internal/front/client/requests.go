@@ -23,3 +23,9 @@ func RequestFlags(flags *pflag.FlagSet, request *api.RequestsRequest) (all *bool
 	flags.BoolVar(&request.Mine, "mine", false, "list only those that have your tag")
 	return flags.Bool("all", false, "list each request, and not only the oldest few at each place")
 }
+
+// TakeFlags defines the options that say what a snapshot with no breakpoint is of.
+func TakeFlags(flags *pflag.FlagSet, request *api.TakeRequest) {
+	flags.StringVar(&request.Request, "request", "", "copy the processes of the request with this `id`, which requests lists")
+	flags.StringVar(&request.Group, "group", "", "copy every member of the group with this `name`, or of '*'")
+}

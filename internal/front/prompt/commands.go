@@ -66,7 +66,7 @@ func topics() []topic {
 			{names("hold halt pause"), "[DURATION] [REASON]", "Stop the fleet, or extend your hold on it", (*prompt).hold, nothing, false},
 		}},
 		{"Snapshots", []command{
-			{names("snapshot"), "[GROUP] LOCATION [if EXPR]", "Copy the request's processes there, while the fleet runs", (*prompt).snapshot, locations, false},
+			{names("snapshot"), "[GROUP] LOCATION [if EXPR] | --request ID | --group GROUP", "Copy a request's processes there or now, while the fleet runs", (*prompt).snapshot, locations, false},
 			{names("keep"), "", "Resume, and go on reading this stop as a snapshot", (*prompt).keep, nothing, false},
 			{names("steps"), "[--changes EXPR]", "List the steps that --record kept of the selected hit", (*prompt).steps, nothing, false},
 			{names("back rev"), "[COUNT]", "Go to the recorded step before this one", (*prompt).back, nothing, true},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -12,8 +13,25 @@ import (
 	"lull.example/lull/internal/front/client"
 )
 
+// takesNow matches the arguments of a snapshot with no breakpoint.
+var takesNow = regexp.MustCompile(`^--?(request|group)\b`)
+
 func (p *prompt) snapshot(ctx context.Context, args string) error {
-	return p.setBreakpoint(ctx, args, api.BreakpointSpec{Snapshot: true})
+	if !takesNow.MatchString(args) {
+		return p.setBreakpoint(ctx, args, api.BreakpointSpec{Snapshot: true})
+	}
+	var request api.TakeRequest
+	flags := newFlags()
+	client.TakeFlags(flags, &request)
+	_, err := parse(flags, args, 0)
+	if err != nil {
+		return err
+	}
+	taken, err := api.TakeSnapshot.Call(ctx, p.rpc, request)
+	if err != nil {
+		return err
+	}
+	return p.hit(ctx, taken.Hit.ID)
 }
 
 // keep resumes, and goes on reading the stop.

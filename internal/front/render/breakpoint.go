@@ -163,9 +163,16 @@ func prefixed(before, text, after string) string {
 
 // Hit writes a hit on one line.
 func (p *Printer) Hit(h api.Hit) {
+	cause, position := fmt.Sprint("breakpoint ", h.Breakpoint), Position(h.File, h.Line)
+	if h.Breakpoint == 0 && h.Kind == api.HitSnapshot {
+		cause = "by hand"
+	}
+	if h.File == "" {
+		position = ""
+	}
 	p.line(faint.of("%s  ", h.Time.Local().Format("15:04:05.000")), strong.of("%s", h.ID),
-		plain.of("  %-8s  breakpoint %d  ", h.Kind, h.Breakpoint), service.of("%s", cmp.Or(h.Process, "host "+h.Host)),
-		plain.of("  %s%s", cmp.Or(h.Error, Position(h.File, h.Line)), prefixed("  ", h.Message, "")), inferred(h.Inferred), faint.of("%s", prefixed("  trace ", h.Trace, "")),
+		plain.of("  %-8s  %s  ", h.Kind, cause), service.of("%s", cmp.Or(h.Process, "host "+h.Host)),
+		plain.of("  %s%s", cmp.Or(h.Error, position), prefixed("  ", h.Message, "")), inferred(h.Inferred), faint.of("%s", prefixed("  trace ", h.Trace, "")),
 		warning.of("%s", prefixed("  (", HitNote(h), ")")+prefixed("  (", h.Warning, ")")), faint.of("%s", prefixed("  (", placeInQueue(h.Place), ")")))
 }
 

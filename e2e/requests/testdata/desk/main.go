@@ -6,8 +6,10 @@ import (
 	"context"
 	"io"
 	"log"
+	"math/rand/v2"
 	"net/http"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +60,11 @@ var routes = map[string]http.HandlerFunc{
 	},
 	"blue": func(http.ResponseWriter, *http.Request) {
 		time.Sleep(5 * time.Millisecond) // at blue
+	},
+	"slow": func(_ http.ResponseWriter, r *http.Request) {
+		path := r.URL.Path
+		time.Sleep(10 * time.Millisecond << rand.N(7)) // at slow
+		runtime.KeepAlive(path)
 	},
 	"spin": func(http.ResponseWriter, *http.Request) {
 		for !isReleased.Load() { // at spin

@@ -1,0 +1,143 @@
+package requests
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/stacks"
+	"lull.example/lull/internal/coordinator/taking"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/token"
+)
+
+const (
+	// maxProcesses bounds a snapshot of a group, or of a pause by hand.
+	maxProcesses = 128
+	// stuckAge is how old a request must be for such a snapshot to open in it. A younger one would often have ended.
+	stuckAge = time.Second
+)
+
+// TakeSnapshot answers api.TakeSnapshot.
+func (c *Service) TakeSnapshot(ctx context.Context, request api.TakeRequest) (taken api.Taken, err error) {
+	switch {
+	case (request.Request == "") == (request.Group == ""):
+		err = rpc.Errorf(rpc.Invalid, "name either a request or a group")
+	case request.Group != "":
+		taken.Hit, err = c.takeGroup(ctx, request.Group)
+	default:
+		taken.Hit, err = c.takeRequest(ctx, request.Request)
+	}
+	return taken, err
+}
+
+// KeepPause stores a snapshot of the whole fleet, which must stay paused until all of it is copied.
+func (c *Service) KeepPause(ctx context.Context) (api.Hit, error) {
+	standstill := c.Floor.Standstill()
+	hit, err := c.takeGroup(ctx, api.AnyGroup)
+	if err != nil {
+		return hit, err
+	}
+	if c.Floor.Standstill() != standstill {
+		return hit, rpc.Errorf(rpc.Conflict, "the pause ended meanwhile, so the processes of hit %s may be of different moments", hit.ID)
+	}
+	kept, err := c.Stacks.Stored(ctx, hit.ID)
+	if kept == nil {
+		return hit, cmp.Or(err, c.Stacks.NoSnapshot(hit.ID))
+	}
+	return kept.Moments[0].Hit, nil
+}
+
+func (c *Service) takeRequest(ctx context.Context, id string) (api.Hit, error) {
+	named, err := c.survey(ctx).find(id)
+	if err != nil {
+		return api.Hit{}, err
+	}
+	way := named.descend()
+	innermost := way.innermost()
+	hit := c.hitAt(ctx, innermost)
+	hit.Trace = c.describe(way).Trace
+	hit, err = c.Taking.TakeNow(ctx, access.CallerOf(ctx).Holder(), hit, innermost.root())
+	if err != nil {
+		return hit, err
+	}
+	// Nothing has held the request, so in the copy its goroutine may already serve the next.
+	isServed, err := stacks.ReadKept(ctx, c.Stacks, hit.ID, readerapi.Serves, innermost.ID)
+	if err != nil || isServed {
+		return hit, err
+	}
+	_, _ = c.Taking.Discard(ctx, api.HitRequest{Hit: hit.ID}) // or else it was never stored
+	return api.Hit{}, rpc.Errorf(rpc.Conflict, "request %s left %s just before that was copied; try again, or use `break --snapshot`", id, innermost.process.Name)
+}
+
+// find returns the request with an id, or the call that is made for one.
+func (s survey) find(id string) (*hop, error) {
+	for _, root := range s.roots {
+		if found := root.find(func(h *hop) bool { return h.ID.String() == id }); found != nil {
+			return found, nil
+		}
+	}
+	if i := slices.IndexFunc(s.unlisted, func(u api.Unlisted) bool { return u.Process == "" }); i >= 0 {
+		return nil, rpc.Errorf(rpc.NotFound, "request %.80q was not found, and host %s does not answer", id, s.unlisted[i].Host)
+	}
+	return nil, rpc.Errorf(rpc.NotFound, "no request %.80q is in flight; it may have ended, and `lull requests` lists the others", id)
+}
+
+func (c *Service) takeGroup(ctx context.Context, group string) (api.Hit, error) {
+	members, err := c.Hosts.Pick("", group)
+	if err != nil {
+		return api.Hit{}, err
+	}
+	first := slices.IndexFunc(members, func(m hosts.Resident) bool { return m.Build != "" })
+	switch {
+	case first < 0:
+		return api.Hit{}, rpc.Errorf(rpc.Failed, "%s cannot be read: %s", members[0].Name, members[0].Note)
+	case len(members) > maxProcesses:
+		return api.Hit{}, rpc.Errorf(rpc.Invalid, "a snapshot has at most %d processes, and not %d; take one of a smaller --group, or of a --request", maxProcesses, len(members))
+	}
+	const mainGoroutine = 1
+	opening := stage{&hop{process: members[first]}, &hostapi.FlightWorker{Worker: token.Worker{Goroutine: token.Goroutine{ID: mainGoroutine}}}}
+	if stuck, found := c.survey(ctx).oldestIn(group); found {
+		opening = stuck
+	}
+	roots := []taking.Root{opening.root()}
+	for _, member := range members {
+		roots = append(roots, taking.Root{Incarnation: member.Incarnation})
+	}
+	return c.Taking.TakeNow(ctx, access.CallerOf(ctx).Holder(), c.hitAt(ctx, opening), roots...)
+}
+
+// oldestIn returns the deepest stage in a group of the oldest request that is stuck there.
+func (s survey) oldestIn(group string) (_ stage, found bool) {
+	for _, root := range s.roots {
+		for _, at := range slices.Backward(root.descend()) {
+			if at.age() >= stuckAge && (at.process.Group == group || group == api.AnyGroup) {
+				return at, true
+			}
+		}
+	}
+	return stage{}, false
+}
+
+func (s stage) root() taking.Root {
+	return taking.Root{Incarnation: s.process.Incarnation, G: s.worker.Goroutine.Addr}
+}
+
+// hitAt describes a hit of no breakpoint. Its id has the form of the others, and is random.
+func (c *Service) hitAt(ctx context.Context, at stage) api.Hit {
+	sites := callSites{}
+	sites.need(at.process, at.worker.Calls)
+	sites.read(ctx, c.Reach) // a reading of the snapshot reports the same failure
+	place := placeOf(sites.frames(at.process, at.worker.Calls))
+	return api.Hit{
+		ID: token.NewIncarnation().String() + "-0", Owner: access.CallerOf(ctx).Name, Time: time.Now().Add(-c.Clock.Status().Lag).UTC(),
+		Process: at.process.Name, Group: at.process.Group, Host: at.process.Host, Goroutine: int64(at.worker.Goroutine.ID),
+		Function: place.Function, File: place.File, Line: place.Line,
+	}
+}
