@@ -10,11 +10,8 @@ import (
 	"lull.example/lull/internal/image/functab"
 )
 
-// Offsets in a runtime.sudog and in a runtime._defer. In a runtime that has others, no holder's lock equals a waiter's, so none is named.
-const (
-	waiterG, waiterSemaphore = 0, 24
-	deferClosure, deferNext  = 24, 32
-)
+// Offsets in a runtime._defer, and from a waiter's g to its semaphore. In a runtime that has others, no holder's lock equals a waiter's, so none is named.
+const deferClosure, deferNext, waiterSemaphore = 24, 32, 24
 
 // semaphores has where a lock keeps the semaphore on which a goroutine waits in each state.
 var semaphores = map[string]uint64{image.AwaitsMutex: 4, image.AwaitsReaders: 8, image.AwaitsWriter: 12}
@@ -56,8 +53,11 @@ func (s *Spotter) word(addr uint64) uint64 {
 // addLocks takes the closures that are deferred in the goroutine's frames, and finds the rest in its list.
 func (s *Spotter) addLocks(seen *image.Sighting, g uint64, deferred []uint64) {
 	waiter := wordOf(s.g[0], s.c.g.Waiting)
-	if offset, waits := semaphores[seen.State]; waits && s.word(waiter+waiterG) == g {
-		seen.Wants = s.word(waiter+waiterSemaphore) - offset
+	offset, waits := semaphores[seen.State]
+	for _, field := range [...]uint64{waiter, waiter + wordSize} { // its g comes second from Go 1.28
+		if waits && s.word(field) == g {
+			seen.Wants = s.word(field+waiterSemaphore) - offset
+		}
 	}
 	if seen.State == "sync.Cond.Wait" { // which has given up a lock, and does not say which
 		return

@@ -17,7 +17,7 @@ import (
 
 const (
 	period     = 250 * time.Millisecond
-	amendments = 4 // the first has no weight
+	amendments = 3 // that follow the one with no weight
 )
 
 var lanes = map[string]int{"alder": 3, "birch": 21, "cedar": 8}
@@ -28,7 +28,7 @@ func main() {
 		if err != nil {
 			return err
 		}
-		amended := 0
+		hasAmended := false
 		for id := uint64(1); member.Sleep(ctx, period); id++ {
 			gateway, err := mesh.FirstMember(ctx, etcd, "gateway")
 			if err != nil {
@@ -40,13 +40,23 @@ func main() {
 				isOpen = send(ctx, gateway, "Refund", order) || isOpen
 				send(ctx, gateway, "Insure", order)
 			}
-			if isOpen && amended < amendments {
-				go send(ctx, gateway, "Amend", message.Order{ID: id, Customer: "alder", Lane: lanes["alder"], Weight: amended, Unit: "kg"})
-				amended++
+			if isOpen && !hasAmended {
+				hasAmended = true
+				amend(ctx, gateway)
 			}
 		}
 		return nil
 	})
+}
+
+func amend(ctx context.Context, gateway string) {
+	order := message.Order{ID: 1, Customer: "alder", Lane: lanes["alder"], Unit: "kg"}
+	send(ctx, gateway, "Amend", order)
+	for range amendments {
+		order.ID++
+		order.Weight++
+		go send(ctx, gateway, "Amend", order)
+	}
 }
 
 // send names the customer in a header, in the query and in the baggage. It reports whether the request succeeded.
