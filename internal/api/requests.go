@@ -31,6 +31,8 @@ type Request struct {
 	// Tag is its owner's name, or a number if lull knows no such user.
 	Tag   string `json:"tag,omitempty"`
 	Trace string `json:"trace,omitempty"`
+	// Stream marks a gRPC stream, or a connection such as a WebSocket. Those are meant to last.
+	Stream bool `json:"stream,omitempty"`
 	// Through has the groups from Entry down to Process.
 	Through []string `json:"through"`
 

@@ -33,6 +33,8 @@ type Served struct {
 	Caller    Link      `json:"caller,omitzero"`
 	Tag       Tag       `json:"tag,omitempty"`
 	Trace     TraceID   `json:"trace,omitzero"`
+	// IsStream is set for a gRPC stream, and for a connection that its handler has taken over.
+	IsStream bool `json:"is_stream,omitempty"`
 }
 
 // A Worker is a goroutine that has a part in a request.
@@ -122,6 +124,7 @@ func (p *Process) readServed(r record) (Served, bool) {
 		ID: RequestID{p.core.incarnation, in.id &^ abi.LullFlags}, Since: r.asked.since,
 		Operation: strings.TrimSpace(p.readText(r.asked.verb) + " " + p.readText(r.asked.path)),
 		Caller:    in.token.Caller, Tag: in.token.Tag, Trace: in.trace,
+		IsStream: in.hijacked || r.asked.verb.size == 0 && p.MethodOf(Request{ID: in.id, Handler: r.Goroutine}).IsStream,
 	}, true
 }
 

@@ -16,7 +16,8 @@ type Method struct {
 	// It is zero if an HTTP server has the call, or if nothing is registered.
 	Code uint64
 	// Service is the data word of the value that was registered.
-	Service uint64
+	Service  uint64
+	IsStream bool
 }
 
 // MethodOf is zero unless a request is a gRPC call.
@@ -41,5 +42,5 @@ func (p *Process) MethodOf(request Request) Method {
 		return Method{}
 	}
 	var fields abi.LullMethod
-	return Method{true, word(method, unsafe.Offsetof(fields.Code)), word(method, unsafe.Offsetof(fields.Service))}
+	return Method{true, word(method, unsafe.Offsetof(fields.Code)), word(method, unsafe.Offsetof(fields.Service)), word(method, unsafe.Offsetof(fields.Streams)) == 1}
 }

@@ -123,7 +123,7 @@ func (c *Service) describe(p path) api.Request {
 	request := api.Request{
 		ID: root.ID.String(), AgeMS: root.age().Milliseconds(), Operation: root.Operation, Entry: root.process.Name,
 		Tag: c.nameOf(root.Tag), Process: last.process.Name, Group: last.process.Group, Host: last.process.Host,
-		Goroutine: int64(last.worker.Goroutine.ID), State: last.worker.State,
+		Goroutine: int64(last.worker.Goroutine.ID), State: last.worker.State, Stream: root.IsStream,
 	}
 	for _, s := range p {
 		request.Through, request.Trace = append(request.Through, s.process.Group), cmp.Or(request.Trace, s.Trace.String())

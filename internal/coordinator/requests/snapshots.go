@@ -117,7 +117,7 @@ func (c *Service) takeGroup(ctx context.Context, group string) (api.Hit, error) 
 func (s survey) oldestIn(group string) (_ stage, found bool) {
 	for _, root := range s.roots {
 		for _, at := range slices.Backward(root.descend()) {
-			if at.age() >= stuckAge && (at.process.Group == group || group == api.AnyGroup) {
+			if at.age() >= stuckAge && !at.IsStream && (at.process.Group == group || group == api.AnyGroup) {
 				return at, true
 			}
 		}

@@ -14,15 +14,24 @@ const requestsShown = 3
 
 // Requests merges the requests that came the same way to the same place. Each set is headed by its oldest.
 func (p *Printer) Requests(list api.RequestList, all bool) {
-	if len(list.Requests) == 0 {
+	var requests, streams []api.Request
+	for _, r := range list.Requests {
+		if isIdleStream(r) && !all {
+			streams = append(streams, r)
+		} else {
+			requests = append(requests, r)
+		}
+	}
+	if len(requests) == 0 {
 		p.Linef("No such requests are in flight.")
 	}
-	sets := groupBy(list.Requests, func(r api.Request) string {
+	sets := groupBy(requests, func(r api.Request) string {
 		return fmt.Sprint(r.Through, r.Function, r.File, r.Line, r.State, r.WaitsFor)
 	})
 	for _, set := range sets {
 		p.requestSet(set, all)
 	}
+	p.idleStreams(streams)
 	for _, cycle := range list.Cycles {
 		if len(cycle) == 1 {
 			p.Warnf("Deadlock: %s waits for a lock that it holds itself.", cycle[0])
@@ -36,6 +45,21 @@ func (p *Printer) Requests(list api.RequestList, all bool) {
 			names = append(names, cmp.Or(u.Process, "host "+u.Host))
 		}
 		p.Warnf("Not listed: %s: %s", Some(names, 8), set[0].Why)
+	}
+}
+
+// isIdleStream reports whether a request is a stream that seems to wait for its next message.
+func isIdleStream(r api.Request) bool {
+	return r.Stream && (r.State == "select" || r.State == "chan receive" || r.State == "IO wait")
+}
+
+func (p *Printer) idleStreams(streams []api.Request) {
+	var kinds []string
+	for _, set := range groupBy(streams, func(r api.Request) string { return r.Operation }) {
+		kinds = append(kinds, fmt.Sprintf("%d of %s", len(set), set[0].Operation))
+	}
+	if len(streams) > 0 {
+		p.line(faint.of("Idle streams, which --all lists: %s", Some(kinds, 4)))
 	}
 }
 

@@ -195,6 +195,8 @@ const (
 type LullMethod struct {
 	// Code is the entry of the function that the server calls. Service is the data word of the value whose method that calls in turn.
 	Code, Service uintptr
+	// Streams is 1 if the method is registered as a stream.
+	Streams uintptr
 }
 
 // LullMoment is a goroutine at one point of its work. It is still on that work

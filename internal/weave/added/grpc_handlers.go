@@ -16,6 +16,7 @@ func (s *Server) lullRegister(sd *ServiceDesc, service interface{}) {
 	}
 	for _, d := range sd.Streams {
 		s.lullMethods[sd.ServiceName+"/"+d.StreamName] = runtime.LullNewMethod(d.Handler, service)
+		s.lullMethods[sd.ServiceName+"/"+d.StreamName].Streams = 1
 	}
 	for _, d := range sd.Methods {
 		s.lullMethods[sd.ServiceName+"/"+d.MethodName] = runtime.LullNewMethod(d.Handler, service)
