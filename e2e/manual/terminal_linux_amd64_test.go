@@ -51,7 +51,7 @@ func openTerminal(t *testing.T, dir string, env ...string) *terminal {
 }
 
 func (term *terminal) enter(command string) {
-	if strings.Contains(command, "lull build") || strings.HasSuffix(command, "/tour") {
+	if strings.Contains(command, "lull build") || strings.Contains(command, "/tour") {
 		term.timeout = buildTimeout
 	}
 	_, err := fmt.Fprintln(term.keys, command)
