@@ -28,8 +28,12 @@ func (p *Printer) Requests(list api.RequestList, all bool) {
 	sets := groupBy(requests, func(r api.Request) string {
 		return fmt.Sprint(r.Through, r.Function, r.File, r.Line, r.State, r.WaitsFor)
 	})
-	for _, set := range sets {
-		p.requestSet(set, all)
+	for _, awaitsLock := range []bool{true, false} { // long polls may be older, but are seldom the trouble
+		for _, set := range sets {
+			if strings.HasSuffix(set[0].State, "Lock") == awaitsLock {
+				p.requestSet(set, all)
+			}
+		}
 	}
 	p.idleStreams(streams)
 	for _, cycle := range list.Cycles {
