@@ -26,7 +26,7 @@ So one link cannot resolve a difference of 1 or 2%, whatever its error bar says.
 ## Reading a process that runs
 
 Readers borrow bytes only from frozen processes, and a round trip for each pointer would outlast most requests. So the agent unwinds by the runtime's own table,
-and a reader only names the addresses, once for each build.
+and one agent for each build names the addresses by it too. A reader did that at first. With no idle core, sending it the binary slowed the fleet's clock, which lost 0.4 to 0.6 s in six runs of nine.
 
 - The search reads whole pages at different moments, so it only finds candidates. Each is read afresh.
 - A stack counts only if it and its `g` are the same in two readings.
@@ -46,3 +46,4 @@ A function that unlocks for a while under its own `defer` can mislead this, so a
 
 Nothing holds the request while its process is copied. An HTTP connection's goroutine may by then serve the next request, and the snapshot would show that one under the first's id.
 So a reader checks the id in the copy, and a copy that fails is discarded.
+So is one that lacks the registers of a request that computes, because its thread had no core. That happened in three runs of nine on overloaded cores. The command tries ten times.

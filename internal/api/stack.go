@@ -200,7 +200,7 @@ type GoroutineList struct {
 	Stacks []GoroutineStack `json:"stacks"`
 	Errors []string         `json:"errors,omitempty"` // members that could not be read
 	// Snapshot says that it is from one, and Running that each goroutine was read at a moment of its own.
-	Snapshot bool `json:"snapshot,omitempty"`
+	Snapshot bool `json:"-"`
 	Running  bool `json:"running,omitempty"`
 }
 

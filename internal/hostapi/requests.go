@@ -15,6 +15,8 @@ var (
 	StillServed = rpc.NewMethod[[]token.RequestID, []token.RequestID]("agent/still-served")
 	// Goroutines takes an incarnation.
 	Goroutines = rpc.NewMethod[uint64, []Crowd]("agent/goroutines")
+	// CallSites gives the calls that are under way at each address, innermost first.
+	CallSites = rpc.NewMethod[CallSitesRequest, [][]api.Frame]("agent/call-sites")
 )
 
 // Flights is one process's part in the requests that are in flight.
@@ -47,4 +49,10 @@ type Crowd struct {
 	State string   `json:"state"`
 	Calls []uint64 `json:"calls,omitempty"` // as in an image.Sighting
 	api.GoroutineIDs
+}
+
+// CallSitesRequest has addresses as an image.Sighting does.
+type CallSitesRequest struct {
+	Incarnation uint64   `json:"incarnation"`
+	Addrs       []uint64 `json:"addrs"`
 }

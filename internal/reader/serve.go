@@ -27,7 +27,6 @@ func (r *reader) routes() http.Handler {
 	readerapi.Goroutines.Handle(mux, limit, r.guard, r.goroutines)
 	readerapi.Source.Handle(mux, limit, r.guard, r.source)
 	readerapi.Symbols.Handle(mux, limit, r.guard, r.symbols)
-	readerapi.CallSites.Handle(mux, limit, r.guard, r.callSites)
 	readerapi.Serves.Handle(mux, limit, r.guard, r.serves)
 	readerapi.Workers.Handle(mux, limit, r.guard, r.workers)
 	readerapi.PlanLeg.Handle(mux, limit, r.guard, r.planLeg)
@@ -160,10 +159,6 @@ func (r *reader) source(ctx context.Context, about readerapi.About[api.SourceReq
 
 func (r *reader) symbols(ctx context.Context, about readerapi.About[api.SymbolsRequest]) (api.SymbolList, error) {
 	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) (api.SymbolList, error) { return p.Symbols(about.Request) })
-}
-
-func (r *reader) callSites(ctx context.Context, about readerapi.About[[]uint64]) ([][]api.Frame, error) {
-	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) ([][]api.Frame, error) { return p.CallSites(about.Request) })
 }
 
 func (r *reader) serves(ctx context.Context, about readerapi.About[token.RequestID]) (bool, error) {

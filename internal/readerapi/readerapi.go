@@ -37,7 +37,6 @@ var (
 	Goroutines = rpc.NewMethod[About[api.None], api.GoroutineList]("reader/goroutines")
 	Source     = rpc.NewMethod[About[api.SourceRequest], api.Source]("reader/source")
 	Symbols    = rpc.NewMethod[About[api.SymbolsRequest], api.SymbolList]("reader/symbols")
-	CallSites  = rpc.NewMethod[About[[]uint64], [][]api.Frame]("reader/call-sites")
 	Serves     = rpc.NewMethod[About[token.RequestID], bool]("reader/serves")
 	Workers    = rpc.NewMethod[About[WorkersRequest], []stitch.Worker]("reader/workers")
 	PlanLeg    = rpc.NewMethod[About[hostapi.LegRequest], hostapi.LegPlan]("reader/leg")

@@ -73,7 +73,7 @@ const (
 	FuncFiles, FuncLines, FuncUnit, FuncFlags                               = 20, 24, 32, 41
 	FuncName, FuncArgs, FuncFrameSizes, FuncTables, FuncDataCount, FuncSize = 4, 8, 16, 28, 43, 44
 
-	InlinedCallSite, InlinedSize = 8, 16
+	InlinedName, InlinedCallSite, InlinedSize = 4, 8, 16
 )
 
 const wordSize = 8
@@ -97,7 +97,7 @@ var records = map[string]map[string]uint64{
 		"nameOff": FuncName, "args": FuncArgs, "pcsp": FuncFrameSizes, "npcdata": FuncTables, "nfuncdata": FuncDataCount, size: FuncSize,
 		"pcfile": FuncFiles, "pcln": FuncLines, "cuOffset": FuncUnit, "flag": FuncFlags,
 	},
-	"runtime.inlinedCall": {"parentPc": InlinedCallSite, size: InlinedSize},
+	"runtime.inlinedCall": {"nameOff": InlinedName, "parentPc": InlinedCallSite, size: InlinedSize},
 
 	"internal/abi.Type":          {"PtrBytes": TypePointerBytes, "Hash": TypeHash, "TFlag": TypeFlags, "Kind_": TypeKind, "Str": TypeName, size: TypeSize},
 	"internal/abi.PtrType":       {"Elem": ElemType},

@@ -76,7 +76,7 @@ func (c *Service) runningGoroutines(ctx context.Context, request api.GoroutinesR
 	if len(list.Errors) == len(members) {
 		return api.GoroutineList{}, rpc.Errorf(rpc.Failed, "%s", list.Errors[0])
 	}
-	for _, unread := range sites.read(ctx, c.Reach) {
+	for _, unread := range sites.read(ctx) {
 		list.Errors = append(list.Errors, unread.Process+": "+unread.Why)
 	}
 	var stacks []api.GoroutineStack

@@ -8,11 +8,11 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/reach"
-	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/stitch"
 )
 
-// callSites has the addresses that a list needs, by build, and their frames once readers have given those.
+// callSites has the addresses that a list needs, by build, and their frames once agents have given those.
 type callSites map[string]buildSites
 
 type buildSites struct {
@@ -31,12 +31,12 @@ func (s callSites) need(process hosts.Resident, calls []uint64) {
 }
 
 // read asks once for each build, and names one process of each build that cannot be read.
-func (s callSites) read(ctx context.Context, readers *reach.Service) (unread []api.Unlisted) {
+func (s callSites) read(ctx context.Context) (unread []api.Unlisted) {
 	builds := slices.Collect(maps.Values(s))
 	failures := reach.Each(builds, func(sites buildSites) error {
 		addrs := slices.Collect(maps.Keys(sites.byAddr))
-		frames, err := reach.Read(ctx, readers, readerapi.CallSites, sites.process, addrs)
-		for i := range frames {
+		frames, err := hosts.Ask(ctx, hostapi.CallSites, sites.process, hostapi.CallSitesRequest{Incarnation: sites.process.Incarnation, Addrs: addrs})
+		for i := range min(len(frames), len(addrs)) {
 			sites.byAddr[addrs[i]] = frames[i]
 		}
 		return err

@@ -1,7 +1,7 @@
 // Package requests lists the requests in flight across the fleet, and their goroutines, and takes snapshots of them. It needs no pause.
 //
 // Each agent reads its running processes. This package joins their inbound calls by their links, follows each
-// request down to its innermost goroutine, and has a reader name that place.
+// request down to its innermost goroutine, and has an agent name that place.
 package requests
 
 import (
@@ -93,7 +93,7 @@ func (c *Service) addPlaces(ctx context.Context, list *api.RequestList, innermos
 	for _, s := range innermost {
 		sites.need(s.process, s.worker.Calls)
 	}
-	list.Unlisted = append(list.Unlisted, sites.read(ctx, c.Reach)...)
+	list.Unlisted = append(list.Unlisted, sites.read(ctx)...)
 	for i, s := range innermost {
 		request, place := &list.Requests[i], placeOf(sites.frames(s.process, s.worker.Calls))
 		request.Function, request.File, request.Line = place.Function, place.File, place.Line

@@ -3,6 +3,7 @@ package requests
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -54,26 +55,45 @@ func (c *Service) KeepPause(ctx context.Context) (api.Hit, error) {
 	return kept.Moments[0].Hit, nil
 }
 
+// takeRequest tries again if a copy does not show the request. Nothing holds that, so its goroutine may serve the
+// next by then. And a copy does not wait for a thread that has no core, so it may lack the place of one that computes.
 func (c *Service) takeRequest(ctx context.Context, id string) (api.Hit, error) {
+	const attempts = 10
+	var flaw error
+	for range attempts {
+		hit, innermost, err := c.copyRequest(ctx, id)
+		if err != nil {
+			return hit, err
+		}
+		flaw = c.checkCopy(ctx, hit, innermost)
+		if flaw == nil {
+			return hit, nil
+		}
+		_, _ = c.Taking.Discard(context.WithoutCancel(ctx), api.HitRequest{Hit: hit.ID}) // or else it was never stored
+	}
+	return api.Hit{}, rpc.Errorf(rpc.Conflict, "none of %d copies showed request %s (%v); `lull pause` first, or use `break --snapshot`", attempts, id, flaw)
+}
+
+func (c *Service) checkCopy(ctx context.Context, hit api.Hit, innermost token.RequestID) error {
+	isServed, err := stacks.ReadKept(ctx, c.Stacks, hit.ID, readerapi.Serves, innermost)
+	if !isServed {
+		return cmp.Or(err, fmt.Errorf("it left %s just before that was copied", hit.Process))
+	}
+	_, err = c.Stacks.GetStack(ctx, api.StackRequest{Hit: hit.ID})
+	return err
+}
+
+func (c *Service) copyRequest(ctx context.Context, id string) (api.Hit, token.RequestID, error) {
 	named, err := c.survey(ctx).find(id)
 	if err != nil {
-		return api.Hit{}, err
+		return api.Hit{}, token.RequestID{}, err
 	}
 	way := named.descend()
 	innermost := way.innermost()
 	hit := c.hitAt(ctx, innermost)
 	hit.Trace = c.describe(way).Trace
 	hit, err = c.Taking.TakeNow(ctx, access.CallerOf(ctx).Holder(), hit, innermost.root())
-	if err != nil {
-		return hit, err
-	}
-	// Nothing has held the request, so in the copy its goroutine may already serve the next.
-	isServed, err := stacks.ReadKept(ctx, c.Stacks, hit.ID, readerapi.Serves, innermost.ID)
-	if err != nil || isServed {
-		return hit, err
-	}
-	_, _ = c.Taking.Discard(ctx, api.HitRequest{Hit: hit.ID}) // or else it was never stored
-	return api.Hit{}, rpc.Errorf(rpc.Conflict, "request %s left %s just before that was copied; try again, or use `break --snapshot`", id, innermost.process.Name)
+	return hit, innermost.ID, err
 }
 
 // find returns the request with an id, or the call that is made for one.
@@ -133,7 +153,7 @@ func (s stage) root() taking.Root {
 func (c *Service) hitAt(ctx context.Context, at stage) api.Hit {
 	sites := callSites{}
 	sites.need(at.process, at.worker.Calls)
-	sites.read(ctx, c.Reach) // a reading of the snapshot reports the same failure
+	sites.read(ctx) // on a failure, only the hit lacks its place
 	place := placeOf(sites.frames(at.process, at.worker.Calls))
 	return api.Hit{
 		ID: token.NewIncarnation().String() + "-0", Owner: access.CallerOf(ctx).Name, Time: time.Now().Add(-c.Clock.Status().Lag).UTC(),

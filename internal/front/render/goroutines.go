@@ -65,8 +65,13 @@ func (p *Printer) requestsOf(stack api.GoroutineStack, all bool) {
 			if g.Request == "" {
 				continue
 			}
-			if count++; count <= requestsShown || all {
-				p.line(faint.of("    · %s [%d] serves %s (%s), and has waited %s", member.Process, g.ID, g.Request, g.Operation, age(g.WaitedMS)))
+			wait := ""
+			if g.WaitedMS > 0 {
+				wait = ", and has waited " + age(g.WaitedMS)
+			}
+			count++
+			if count <= requestsShown || all {
+				p.line(faint.of("    · %s [%d] serves %s (%s)%s", member.Process, g.ID, g.Request, g.Operation, wait))
 			}
 		}
 	}

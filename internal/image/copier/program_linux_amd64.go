@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +23,7 @@ import (
 // A program says where one build keeps the runtime's tables. Its addresses are the
 // file's: a process adds its load bias.
 type program struct {
+	info       *debug.BuildInfo
 	entry      uint64
 	loaded     image.Range      // all of the executable
 	constant   []image.Range    // what a reader can take from the file
@@ -49,6 +51,7 @@ type learnt struct {
 	executable atomic.Pointer[os.File]
 	roots      atomic.Pointer[image.Roots]
 	frames     sync.Map // of *frameShape, by address
+	calls      sync.Map // of []functab.Call, by address
 	shapes     sync.Map // of *shape, by the address of the type
 	interfaces sync.Map // of dynamicType, by the first word of an interface
 	places     sync.Map // the breakpoints at which a thread has been copied, by address
@@ -72,7 +75,7 @@ func readProgram(exe io.ReaderAt) (*program, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &program{entry: file.Entry, own: []string{"main", info.Path, info.Main.Path}}
+	p := &program{info: info, entry: file.Entry, own: []string{"main", info.Path, info.Main.Path}}
 	for _, dep := range info.Deps {
 		if source := dep.Replace; source != nil && (source.Version == "" || source.Version == "(devel)") || dep.Version == "(devel)" {
 			p.own = append(p.own, dep.Path)

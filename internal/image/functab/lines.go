@@ -48,18 +48,60 @@ func (f Function) Files() iter.Seq2[uint64, string] {
 	}
 }
 
+// inlinedAt yields the record of each inlined call that is under way at an address, innermost first, and the address of its call site.
+func (f Function) inlinedAt(pc uint64) iter.Seq2[uint64, uint64] {
+	const indexes, tree, deepest = 2, 3, 1 << 10
+	return func(yield func(record, site uint64) bool) {
+		if f.table.u32(f.record+goruntime.FuncTables) <= indexes {
+			return
+		}
+		for range deepest {
+			index := f.valueAt(goruntime.FuncSize+4*indexes, pc)
+			if index < 0 {
+				return
+			}
+			record := f.data(tree) + uint64(index)*goruntime.InlinedSize
+			pc = f.Entry + f.table.u32(record+goruntime.InlinedCallSite)
+			if !yield(record, pc) {
+				return
+			}
+		}
+	}
+}
+
 // InlinedDepth returns how many inlined calls are under way at an address.
 func (f Function) InlinedDepth(pc uint64) (depth int) {
-	const indexes, tree, deepest = 2, 3, 1 << 10
-	if f.table.u32(f.record+goruntime.FuncTables) <= indexes {
-		return 0
-	}
-	for ; depth < deepest; depth++ {
-		index := f.valueAt(goruntime.FuncSize+4*indexes, pc)
-		if index < 0 {
-			break
-		}
-		pc = f.Entry + f.table.u32(f.data(tree)+uint64(index)*goruntime.InlinedSize+goruntime.InlinedCallSite)
+	for range f.inlinedAt(pc) {
+		depth++
 	}
 	return depth
+}
+
+// A Call is a function, as the linker spells it, and the line at which it is.
+type Call struct {
+	Function, File string
+	Line           int
+}
+
+// CallsAt returns the calls that are under way at an address: the innermost inlined one first, and the function's own last.
+func (f Function) CallsAt(pc uint64) (calls []Call) {
+	add := func(nameField uint64) {
+		const longestName = 4096
+		name, _, _ := bytes.Cut(f.table.View(f.table.section(goruntime.HeaderNames)+f.table.u32(nameField), longestName), []byte{0})
+		call := Call{Function: string(name)} // before the next view
+		call.Line = int(f.valueAt(goruntime.FuncLines, pc))
+		for end, file := range f.Files() {
+			if pc < end {
+				call.File = file
+				break
+			}
+		}
+		calls = append(calls, call)
+	}
+	for record, site := range f.inlinedAt(pc) {
+		add(record + goruntime.InlinedName)
+		pc = site
+	}
+	add(f.record + goruntime.FuncName)
+	return calls
 }
