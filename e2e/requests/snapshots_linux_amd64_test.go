@@ -71,7 +71,7 @@ func TestAPauseByHandIsKept(t *testing.T) {
 	if got := o.Admin.Print("main.isReleased.Load()", "--hit", state.Kept.ID, "--process", "back"); got != "false" || state.State != api.Running {
 		t.Errorf("in the pause, a global was %s; the fleet is now %s", got, state.State)
 	}
-	if text := o.Admin.Do("goroutines", "*", "--hit", state.Kept.ID); !strings.Contains(text, "(GET /stuck/3)") {
+	if text := o.Admin.Do("goroutines", "*", "--hit", state.Kept.ID); strings.Count(text, "(GET /via/stuck/3)") != 2 {
 		t.Errorf("the request is not among its goroutines:\n%s", text)
 	}
 }

@@ -237,7 +237,7 @@ type Goroutine struct {
 	ID int64 `json:"id"`
 	// WaitedMS may be about 20 ms too long. In a plain build, and in a system call, it counts only from the first collection in the wait.
 	WaitedMS int64 `json:"waited_ms,omitempty"`
-	// Request and Operation name the request that it works for or was started by. In a snapshot, that is the call to its own process.
+	// Request and Operation name the request that it works for or was started by. In a snapshot, that is its first call which was copied.
 	Request   string `json:"request,omitempty"`
 	Operation string `json:"operation,omitempty"`
 }

@@ -38,6 +38,15 @@ type Flight struct {
 	Open    []token.Link   `json:"open,omitempty"` // as in a token.Work
 }
 
+// FlightOf returns a request whose workers have not been sighted.
+func FlightOf(work *token.Work) Flight {
+	flight := Flight{Served: work.Served, Open: work.Open}
+	for _, worker := range work.Workers {
+		flight.Workers = append(flight.Workers, FlightWorker{Worker: worker})
+	}
+	return flight
+}
+
 // A FlightWorker is one of a request's goroutines, and where it is.
 type FlightWorker struct {
 	token.Worker

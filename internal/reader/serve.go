@@ -28,6 +28,7 @@ func (r *reader) routes() http.Handler {
 	readerapi.Source.Handle(mux, limit, r.guard, r.source)
 	readerapi.Symbols.Handle(mux, limit, r.guard, r.symbols)
 	readerapi.Serves.Handle(mux, limit, r.guard, r.serves)
+	readerapi.InFlight.Handle(mux, limit, r.guard, r.inFlight)
 	readerapi.Workers.Handle(mux, limit, r.guard, r.workers)
 	readerapi.PlanLeg.Handle(mux, limit, r.guard, r.planLeg)
 	readerapi.Roots.Handle(mux, limit, r.guard, r.roots)
@@ -146,9 +147,6 @@ func (r *reader) goroutines(ctx context.Context, about readerapi.About[api.None]
 		for _, stack := range stacks {
 			stack.Members[0].Process = about.Subject.Name
 		}
-		if about.Subject.Kept != nil { // the agent of a live process reads its records much faster
-			p.NameRequests(stacks)
-		}
 		return api.GoroutineList{Stacks: stacks}, err
 	})
 }
@@ -159,6 +157,21 @@ func (r *reader) source(ctx context.Context, about readerapi.About[api.SourceReq
 
 func (r *reader) symbols(ctx context.Context, about readerapi.About[api.SymbolsRequest]) (api.SymbolList, error) {
 	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) (api.SymbolList, error) { return p.Symbols(about.Request) })
+}
+
+// inFlight says nothing of where the workers are.
+func (r *reader) inFlight(ctx context.Context, about readerapi.About[api.None]) ([]hostapi.Flight, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (flights []hostapi.Flight, _ error) {
+		records, err := p.CallRecords()
+		if err != nil {
+			return nil, err
+		}
+		requests, _, err := records.InFlight()
+		for _, work := range requests {
+			flights = append(flights, hostapi.FlightOf(work))
+		}
+		return flights, err
+	})
 }
 
 func (r *reader) serves(ctx context.Context, about readerapi.About[token.RequestID]) (bool, error) {

@@ -38,6 +38,7 @@ var (
 	Source     = rpc.NewMethod[About[api.SourceRequest], api.Source]("reader/source")
 	Symbols    = rpc.NewMethod[About[api.SymbolsRequest], api.SymbolList]("reader/symbols")
 	Serves     = rpc.NewMethod[About[token.RequestID], bool]("reader/serves")
+	InFlight   = rpc.NewMethod[About[api.None], []hostapi.Flight]("reader/in-flight")
 	Workers    = rpc.NewMethod[About[WorkersRequest], []stitch.Worker]("reader/workers")
 	PlanLeg    = rpc.NewMethod[About[hostapi.LegRequest], hostapi.LegPlan]("reader/leg")
 )

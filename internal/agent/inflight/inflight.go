@@ -107,11 +107,10 @@ func (r *reading) begin() {
 	}
 	r.Now = local.IdentityNow().Clock.Monotonic
 	for i, work := range r.work {
-		flight := hostapi.Flight{Served: work.Served, Open: work.Open}
-		for j, worker := range work.Workers {
-			flight.Workers, r.moving = append(flight.Workers, hostapi.FlightWorker{Worker: worker}), append(r.moving, position{i, j})
+		for j := range work.Workers {
+			r.moving = append(r.moving, position{i, j})
 		}
-		r.Requests = append(r.Requests, flight)
+		r.Requests = append(r.Requests, hostapi.FlightOf(work))
 	}
 	r.sightMoving()
 }

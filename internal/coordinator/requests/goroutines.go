@@ -12,17 +12,33 @@ import (
 	"lull.example/lull/internal/stitch"
 )
 
-// GetGoroutines answers api.GetGoroutines. In the live fleet, it names each one's request as GetRequests does.
+// GetGoroutines answers api.GetGoroutines. It names each one's request as GetRequests does.
 func (c *Service) GetGoroutines(ctx context.Context, request api.GoroutinesRequest) (api.GoroutineList, error) {
 	get := c.Stacks.GetGoroutines
 	if request.Hit == "" && request.Process+request.Group != "" && c.Floor.State().State != api.Paused {
 		get = c.runningGoroutines
 	}
 	list, err := get(ctx, request)
-	if err == nil && !list.Snapshot {
+	switch {
+	case err != nil:
+	case list.Snapshot:
+		nameRequests(list, c.keptRoots(ctx, request.Hit))
+	default:
 		nameRequests(list, c.survey(ctx).roots)
 	}
 	return list, err
+}
+
+// keptRoots returns the first call of each request that a snapshot has.
+func (c *Service) keptRoots(ctx context.Context, hit string) []*hop {
+	var hops []*hop
+	for process, flights := range c.Stacks.KeptFlights(ctx, hit) {
+		for _, flight := range flights {
+			hops = append(hops, &hop{Flight: flight, process: hosts.Resident{Process: process}})
+		}
+	}
+	roots, orphans := join(hops, nil)
+	return append(roots, orphans...)
 }
 
 func nameRequests(list api.GoroutineList, roots []*hop) {

@@ -8,6 +8,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/stitch"
 )
@@ -69,4 +70,18 @@ func (c *Service) processesOf(ctx context.Context, request api.GoroutinesRequest
 		return in, []api.Process{in.Find(hit.At.Incarnation)}, c.needPause()
 	}
 	return in, nil, cmp.Or(c.needPause(), rpc.Errorf(rpc.Invalid, "there is no current hit; name a process or a group"))
+}
+
+// KeptFlights returns the requests in each process of a snapshot. It leaves out a process whose records cannot be read.
+func (c *Service) KeptFlights(ctx context.Context, hit string) map[api.Process][]hostapi.Flight {
+	in, members, _ := c.processesOf(ctx, api.GoroutinesRequest{Hit: hit, Group: api.AnyGroup}) // one that has gone has none
+	lists := reach.Each(members, func(member api.Process) []hostapi.Flight {
+		flights, _ := ReadIn(ctx, in, readerapi.InFlight, member.Incarnation, api.None{})
+		return flights
+	})
+	byProcess := map[api.Process][]hostapi.Flight{}
+	for i, member := range members {
+		byProcess[member] = lists[i]
+	}
+	return byProcess
 }

@@ -4,7 +4,6 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/reader/stack"
 	"lull.example/lull/internal/stitch"
-	"lull.example/lull/internal/token"
 )
 
 // ListedFrames is the most frames in each stack that Goroutines returns.
@@ -46,29 +45,6 @@ func (p *Process) Goroutines() ([]api.GoroutineStack, error) {
 		return nil, err
 	}
 	return stitch.MergeGoroutines(stacks), nil
-}
-
-// NameRequests adds to the result of Goroutines the calls that they serve. It does nothing if the process has no call records that can be read.
-func (p *Process) NameRequests(stacks []api.GoroutineStack) {
-	records, err := p.CallRecords()
-	if err != nil {
-		return
-	}
-	requests, _, _ := records.InFlight()
-	byGoroutine := map[int64]token.Served{}
-	for _, request := range requests {
-		for _, worker := range request.Workers {
-			byGoroutine[int64(worker.Goroutine.ID)] = request.Served
-		}
-	}
-	for _, stack := range stacks {
-		goroutines := stack.Members[0].Goroutines
-		for i, g := range goroutines {
-			if request, found := byGoroutine[g.ID]; found {
-				goroutines[i].Request, goroutines[i].Operation = request.ID.String(), request.Operation
-			}
-		}
-	}
 }
 
 func (s *tables) startsInRuntime(pc uint64) bool {
