@@ -136,7 +136,9 @@ func TestAHostIsDestroyedEachMinute(t *testing.T) {
 		}
 		t.Logf("%s were available %.1f%% of the time", what, 100*good.Seconds()/time.Since(began).Seconds())
 	}
-	users.Go(func() { keepTrying("stops", time.Second, func() bool { return s.succeeds("pause") && s.succeeds("continue") }) })
+	users.Go(func() {
+		keepTrying("stops", time.Second, func() bool { return s.succeeds("pause") && s.succeeds("continue") })
+	})
 	users.Go(func() { keepTrying("captures", 5*time.Second, s.captures) })
 	for n := range *rounds {
 		next := time.Now().Add(time.Minute)
