@@ -64,6 +64,8 @@ func TestACodingAgentReadsASnapshotAndHoldsNobody(t *testing.T) {
 	a.use("goroutines", object{"hit": hit, "process": "checkout-1"}, "main.checkout")
 	a.use("tree", object{"hit": hit}, "checkout-1", "pricing-1")
 	a.use("calls", object{"hit": hit}, "GET")
+	inOrder(t, a.use("take_snapshot", object{"group": "checkout"}, "snapshot"), s.lastHit())
+	a.use("evaluate", object{"hit": s.lastHit(), "expression": "role"}, `"checkout"`)
 
 	s.Do("break", "pricing", quoteLocation)
 	a.use("clear_breakpoint", object{"breakpoint": 2}, "failed: ", "you have not set")

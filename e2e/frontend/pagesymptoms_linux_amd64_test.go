@@ -20,6 +20,9 @@ func TestThePageStartsFromASymptom(t *testing.T) {
 	b.logIn(s.user, "requests?older=100", "sam", "snapshot")
 	b.shows("#requests", "GET /", "main.checkout", "checkout-1")
 	b.fits("requests")
+	b.pointAt("#requests button", "Snapshot")
+	b.shows("#source .current", "// CALL")
+	b.shows("#variables", "Quantity: 4")
 	rig.Check(t, deaf.Close())
 	stuck()
 
@@ -43,4 +46,7 @@ func TestThePageStartsFromASymptom(t *testing.T) {
 	b.shows("#rate", "from 0.00×")
 	b.fits("clock")
 	s.Do("continue")
+	b.pointAt("#groups button", "pricing")
+	b.pointAt("button", "Snapshot it now")
+	b.shows("#stack", "pricing-1", "main.main")
 }

@@ -31,6 +31,11 @@ type breakInput struct {
 	Baggage   string `json:"baggage,omitempty" jsonschema:"likewise, for W3C baggage, as NAME=VALUE"`
 }
 
+type takeInput struct {
+	Request string `json:"request,omitempty" jsonschema:"an id from list_requests"`
+	Group   string `json:"group,omitempty" jsonschema:"or else a group"`
+}
+
 type breakpointInput struct {
 	Breakpoint int `json:"breakpoint" jsonschema:"the number that set_breakpoint gave"`
 }
@@ -45,6 +50,9 @@ type stepInput struct {
 }
 
 func (a *agent) addBreakpointTools() {
+	addTool(a, "take_snapshot", changes, "Copy the processes of a request in flight, or of a group, now. The answer is a hit to read.", func(u use, in takeInput) error {
+		return show(u, api.TakeSnapshot, api.TakeRequest{Request: in.Request, Group: in.Group}, func(taken api.Taken) { u.out.Hits([]api.Hit{taken.Hit}) })
+	})
 	addTool(a, "set_breakpoint", changes, "Set a breakpoint in every process of a group. By default it takes one snapshot, and the fleet goes on.", a.setBreakpoint)
 	addTool(a, "wait_for_hit", reads, "Wait for a breakpoint's hits, and list those that this tool has not listed yet.", a.waitForHit)
 	addTool(a, "list_breakpoints", reads, "List everyone's breakpoints, with any reason why one does not fire.", func(u use, _ struct{}) error {

@@ -49,7 +49,7 @@ interface Cost {
   kind: "hold" | "copying" | "brake" | "waiting"; user?: string; breakpoint?: number; host?: string; reason?: string; lost_seconds: number; share: number; now?: boolean;
 }
 interface InFlight {
-  id: string; age_ms: number; operation: string; tag?: string; through: string[];
+  id: string; age_ms: number; operation: string; tag?: string; through: string[]; stream?: boolean;
   process: string; group: string; state: string; function: string; file: string; line: number; unproven?: boolean; waits_for?: string;
 }
 interface RequestList { requests: InFlight[] | null; cycles?: string[][]; unlisted?: { host: string; process?: string; why: string }[] }
@@ -75,6 +75,7 @@ interface Methods {
   break: [BreakpointSpec, Breakpoint];
   "clock-history": [object, { samples: ClockSample[] | null }];
   requests: [{ older_ms: number; group: string; mine: boolean }, RequestList];
+  "take-snapshot": [{ request: string } | { group: string }, { hit: Hit }];
   calls: [Scope, { calls: LoggedCall[]; notes?: string[] }];
   clear: [{ id: number }, object];
   hits: [HitFilter & { back: true; after?: Cursor; latest: number; undecided: boolean }, HitList];

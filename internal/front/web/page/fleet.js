@@ -3,6 +3,7 @@
 
 import { address, here, link } from "./address.js";
 import { el } from "./dom.js";
+import { snapshotButton, snapshotFailure } from "./taking.js";
 import { byName, clockTime, count, duration, matches } from "./text.js";
 import { filterBox, note, panel, row, table } from "./widgets.js";
 
@@ -42,7 +43,9 @@ function tilePanel(title, key, tiles) {
       el("div", `scroll ${small ? "squares" : "tiles"}`, usual.map(button))),
     picked && key === "group" && el("p", "row",
       el("a", { className: "button primary", href: link("code", picked.name) }, `Open the code of ${picked.name}`),
-      el("a", { className: "button", href: link("hits", "", { group: picked.name }) }, "List its hits")),
+      el("a", { className: "button", href: link("hits", "", { group: picked.name }) }, "List its hits"),
+      snapshotButton({ group: picked.name }, "Snapshot it now")),
+    key === "group" && snapshotFailure(),
     picked && el("div", { id: `${key}-processes`, className: "scroll" }, processTable(picked.members)));
 }
 

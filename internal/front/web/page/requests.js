@@ -3,6 +3,7 @@
 import { address, link, numberIn } from "./address.js";
 import { el } from "./dom.js";
 import { ask } from "./readings.js";
+import { snapshotButton, snapshotFailure } from "./taking.js";
 import { count, duration, position, shortFunction } from "./text.js";
 import { form, note, panel, row, show, steady, table } from "./widgets.js";
 
@@ -21,7 +22,7 @@ export function requestsView() {
       el("label", "field", "Age", el("select", { name: "older", value: older, onchange }, ages.map(([ms, text]) => el("option", { value: String(ms) }, String(text))))),
       el("label", "field", "Group", el("input", { name: "group", value: group, spellcheck: false })),
       el("div", "row", el("button", "primary", "Filter"), el("label", "", el("input", { type: "checkbox", name: "mine", checked: Boolean(mine), onchange }), " only mine"))),
-    panel("Requests in flight", el("span", "faint", "the oldest first; those that wait alike share a row"),
+    panel("Requests in flight", el("span", "faint", "the oldest first; those that wait alike share a row"), snapshotFailure(),
       el("div", { id: "requests" }, show(reading, (list) => requestTable(steady("requests", location.hash, list))))),
   ];
 }
@@ -29,10 +30,11 @@ export function requestsView() {
 /** @param {RequestList} list */
 function requestTable({ requests, cycles = [], unlisted = [] }) {
   const inCycle = new Set(cycles.flat());
-  const places = [...Map.groupBy(requests ?? [], (r) => (inCycle.has(r.id) ? r.id : [r.group, r.file, r.line, r.state, r.unproven, r.waits_for].join())).values()];
+  const places = [...Map.groupBy(requests ?? [], (r) => (inCycle.has(r.id) ? r.id : [r.stream, r.group, r.file, r.line, r.state, r.unproven, r.waits_for].join())).values()];
+  places.sort(([a], [b]) => Number(Boolean(a.stream)) - Number(Boolean(b.stream))); // streams are old by design
   return [
     cycles.map((ids) => el("p", "warning", `Deadlock: ${ids.join(" waits for ")}, which waits for ${ids[0]}.`)),
-    places.length === 0 ? note("No request matches.") : table(["Age", "Request", "Now at"], places.slice(0, listedPlaces).map(requestRow)),
+    places.length === 0 ? note("No request matches.") : table(["Age", "Request", "Now at", ""], places.slice(0, listedPlaces).map(requestRow)),
     places.length > listedPlaces && note(`And ${count(places.length - listedPlaces, "more place")}. Filter by age or group.`),
     unlisted.slice(0, listedPlaces).map(({ host, process, why }) => el("p", "warning", `Not listed: ${process ?? `host ${host}`}: ${why}`)),
   ];
@@ -41,11 +43,13 @@ function requestTable({ requests, cycles = [], unlisted = [] }) {
 /** @param {InFlight[]} alike the oldest first */
 function requestRow([r, ...others]) {
   return row(r.id, duration(r.age_ms / 1000),
-    el("div", "wraps", el("code", "", r.operation), others.length > 0 && el("b", "", ` and ${others.length.toLocaleString("en")} more`),
+    el("div", "wraps", r.stream && [el("span", "kind log", "stream"), " "], el("code", "", r.operation),
+      others.length > 0 && el("b", "", ` and ${others.length.toLocaleString("en")} more`),
       el("span", "aside faint", `${r.id}, through ${r.through.join(" → ")}${r.tag ? `, tagged ${r.tag}` : ""}`)),
     el("div", "wraps",
       r.file ? [el("code", "", shortFunction(r.function)), " ", el("a", { href: link("code", r.group, { file: r.file, line: r.line }) }, position(r))] : "it moved too fast to be read",
       el("span", "aside faint", `${r.process}, ${r.state}`),
       r.waits_for && el("span", "aside warning", `waits for a lock that ${r.waits_for} holds`),
-      r.unproven && el("span", "aside warning", "the request only started this goroutine")));
+      r.unproven && el("span", "aside warning", "the request only started this goroutine")),
+    snapshotButton({ request: r.id }, "Snapshot", "small"));
 }
