@@ -134,3 +134,16 @@ func TestChangeOfConditionMissesNoPass(t *testing.T) {
 	sending.Wait()
 	c.awaitPasses(int(sent.Load()))
 }
+
+func TestSnapshotWaitsAsAForkForAReaderToTestIt(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--if", needsReader, "--snapshot")
+	reader := rig.Must(c.Fleet.Status(t.Context())).Readers[0].PID
+	rig.Halt(t, reader)
+	<-c.send(0, "kept", "")
+	_ = syscall.Kill(reader, syscall.SIGKILL) // unless the coordinator has ended it
+	hit := awaitHits(c.Admin, 1)[0]
+	if word := c.Admin.Print("word", "--hit", hit.ID); word != `"kept"` || !hit.Kept && (!hit.LetGo || !strings.Contains(hit.Note, "no reader answered")) {
+		t.Errorf("the hit is %+v, for %s", hit, word)
+	}
+}

@@ -77,6 +77,12 @@ func TestASnapshotThatIsLostBeforeItIsStoredSaysSo(t *testing.T) {
 // The router's host has room for one copy, which takes over a second to leave.
 func TestSnapshotsQueueAndNoneIsCutShort(t *testing.T) {
 	t.Parallel()
+	t.Run("in pauses", func(t *testing.T) { checkQueue(t, "--pause", api.Copying) })
+	t.Run("as forks", func(t *testing.T) { checkQueue(t, "--pause=false", api.Storing) })
+}
+
+func checkQueue(t *testing.T, way string, waiting api.JobStage) {
+	t.Parallel()
 	a := startFarAtlas(t, 48, 40*time.Millisecond, "--snapshot-memory", "80MB")
 	crowded, enough := context.WithCancel(t.Context())
 	defer enough()
@@ -89,14 +95,14 @@ func TestSnapshotsQueueAndNoneIsCutShort(t *testing.T) {
 	for i, u := range users {
 		crowd.Go(func() {
 			for len(asked[i]) < 2 || crowded.Err() == nil {
-				b, _ := fleettest.Ask[api.Breakpoint](t.Context(), u.Client, "break", "router", route, "--snapshot", "--pause", "--if", fmt.Sprintf("start.Miles[0] == %d", i+1))
+				b, _ := fleettest.Ask[api.Breakpoint](t.Context(), u.Client, "break", "router", route, "--snapshot", way, "--if", fmt.Sprintf("start.Miles[0] == %d", i+1))
 				asked[i] = append(asked[i], b.ID)
 				a.ask(i + 1)()
 			}
 		})
 	}
 	rig.Until(t, "a snapshot waits for room behind another", func() bool {
-		return slices.ContainsFunc(rig.Must(a.Status(t.Context())).Jobs, func(j api.Job) bool { return j.Stage == api.Copying && j.Place > 1 })
+		return slices.ContainsFunc(rig.Must(a.Status(t.Context())).Jobs, func(j api.Job) bool { return j.Stage == waiting && j.Place > 1 })
 	})
 	enough()
 	crowd.Wait()

@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/hostapi"
 )
 
 // forks counts the children of the services, living or not.
@@ -151,4 +152,29 @@ func TestALostSnapshotDoesNotUseUpItsBreakpoint(t *testing.T) {
 	killReader()
 	has(t, answer(), "24c7")
 	checkTakenAgain(b)
+}
+
+// Other tests give a request far longer, so that a busy machine does not decide what they see.
+func TestWithTheDefaultWaitASnapshotIsWholeOrSaysWhyNot(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{CoordinatorArgs: []string{"--snapshot-wait", hostapi.DefaultSnapshotWait.String()}}, 0)
+	u := a.Admin
+	for city, whole := 0, 0; whole < 3; city++ {
+		if city == 100 {
+			t.Fatalf("%d snapshots were whole, with no pause", whole)
+		}
+		switch hit := awaitStored(u, a.take(u, city, "router", route, "--snapshot")); {
+		case !hit.Kept:
+			equal(t, "whether it says why", hit.Note != "", true)
+			equal(t, "whether it leaves its breakpoint", hit.LetGo && len(rig.Ask[api.BreakpointList](u, "breakpoints").Breakpoints) == 1, true)
+			u.Do("clear", fmt.Sprint(hit.Breakpoint))
+		case hit.Note != "":
+			has(t, hit.Note, "front: not copied, since")
+		default:
+			equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frameOf(u, hit.ID, "main.front")), fmt.Sprintf(`"c%d"`, city))
+			if list := rig.Ask[api.SnapshotList](u, "snapshots").Snapshots; !list[len(list)-1].Paused {
+				whole++
+			}
+		}
+	}
 }

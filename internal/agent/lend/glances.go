@@ -257,6 +257,9 @@ func (a *Copies) dumpGlanced(request hostapi.DumpRequest) (hostapi.Dumped, error
 	})
 	if err == nil {
 		a.glances.drop(request.Name)
+		c.Finish() // which gives most of its room back
+		look, view := hostapi.LookRequest{Start: request.Start, Follow: aheadSize}, hostapi.View{Hit: g.hit, Parked: g.rest.Parked}
+		a.leases.setAhead(request.Name, g.member.StacksAheadIn(c, look, view))
 	}
 	return a.dumped(request, c, g.hit, err)
 }

@@ -2,6 +2,7 @@ package members
 
 import (
 	"encoding/binary"
+	"io"
 
 	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/hostapi"
@@ -13,7 +14,16 @@ import (
 
 // StacksAhead returns the memory that a reading is likely to need. The reader asks for whatever is missing.
 func (m *Member) StacksAhead(request hostapi.LookRequest, view hostapi.View) target.Excerpt {
-	memory := target.NewExcerpter(m.Local)
+	return m.stacksAhead(m.Local, request, view, m.reach(request, view))
+}
+
+// StacksAheadIn is StacksAhead in a copy of the member's memory.
+func (m *Member) StacksAheadIn(copied io.ReaderAt, request hostapi.LookRequest, view hostapi.View) target.Excerpt {
+	return m.stacksAhead(copied, request, view, nil)
+}
+
+func (m *Member) stacksAhead(from io.ReaderAt, request hostapi.LookRequest, view hostapi.View, reached *image.Image) target.Excerpt {
+	memory := target.NewExcerpter(from)
 	var chain token.Chain
 	goroutines := request.Goroutines
 	if view.Hit != nil {
@@ -46,7 +56,7 @@ func (m *Member) StacksAhead(request hostapi.LookRequest, view hostapi.View) tar
 			stacks = append(stacks, stack)
 		}
 	}
-	if reached := m.reach(request, view); reached != nil {
+	if reached != nil {
 		for _, r := range reached.Memory.Ranges {
 			_ = memory.Add(target.Range{Addr: r.Addr, Size: r.Size}) // the reader meets any error
 		}

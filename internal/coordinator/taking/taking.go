@@ -26,6 +26,9 @@ import (
 // resumePatience is how long copies stay on their hosts, while the cores are needed for other copies or the resume.
 const resumePatience = 200 * time.Millisecond
 
+// firstReading is that for a snapshot with no pause, whose user is about to read its stack.
+const firstReading = 100 * time.Millisecond
+
 // A taking is a snapshot on its way from the hosts to the disk. It is a floor.Taker.
 //
 // Only its gatherings need the processes to stand still. Each copy then waits on its host, where it can be read, until it is moved.
@@ -141,7 +144,11 @@ func (t *taking) Store(ctx context.Context, store floor.Store) (api.Hit, error) 
 	if !store.Whole && !isSighted {
 		t.held = time.Since(t.began)
 	}
-	close(t.resumed)
+	if isSighted {
+		time.AfterFunc(firstReading, func() { close(t.resumed) })
+	} else {
+		close(t.resumed)
+	}
 	old := t.Snapshots.Find(t.job.Hit.ID) // a stop may be kept again, with a variable set since
 	kept, err := t.finish(store)
 	if err != nil {

@@ -22,8 +22,30 @@ type tracing struct {
 	byStart   map[uint64]*span
 	low, high uint64          // the bounds of those
 	live      map[uint64]bool // pages
-	queue     []image.Range   // to be searched
-	allowance int             // of bytes to search
+	// recent spares most pointers a look in those maps.
+	recent    [1 << 12]recentPage
+	queue     []image.Range // to be searched
+	allowance int           // of bytes to search
+}
+
+type recentPage struct {
+	addr   uint64
+	span   *span
+	isLive bool
+}
+
+func (t *tracing) recall(page uint64) *recentPage {
+	p := &t.recent[page/snapshot.PageSize%uint64(len(t.recent))]
+	if p.addr != page {
+		*p = recentPage{addr: page, span: t.spanOf(page)}
+	}
+	return p
+}
+
+func (t *tracing) markLive(page uint64) {
+	if p := t.recall(page); !p.isLive {
+		p.isLive, t.live[page] = true, true
+	}
 }
 
 // findDead returns the pages that no expression can reach without making up an address. The caller holds c.mu.
@@ -150,12 +172,12 @@ func (t *tracing) follow(addr uint64) {
 	// A weak pointer leads to a number that holds the address, in an object of at most this size.
 	const weakHandle = 16
 	page := addr &^ (snapshot.PageSize - 1)
-	s := t.spanOf(page)
+	s := t.recall(page).span
 	if s == nil {
 		return
 	}
 	if !s.hasObjects() { // a stale pointer shows what the stop would have shown
-		t.live[page] = true
+		t.markLive(page)
 		return
 	}
 	if s.reached == nil {
@@ -187,7 +209,11 @@ func (t *tracing) keep(r image.Range, hasPointers bool) {
 	if t.allowance -= int(r.Size / snapshot.PageSize * costOfPage); t.allowance <= 0 {
 		return
 	}
-	eachPage(r, func(addr uint64) { t.live[addr] = true })
+	if r.Size <= snapshot.PageSize {
+		eachPage(r, t.markLive)
+	} else {
+		eachPage(r, func(addr uint64) { t.live[addr] = true })
+	}
 	if hasPointers {
 		t.queue = append(t.queue, r)
 	}
