@@ -284,11 +284,8 @@ func (m *Machine) endJob(j *job, err error) {
 
 // due returns the job's nearest deadline.
 func (j *job) due() time.Time {
-	switch {
-	case j.copies():
+	if j.copies() {
 		return j.copyBy
-	case j.record != nil && !j.record.turnBy.IsZero():
-		return j.record.turnBy
 	}
 	return j.deadline
 }
@@ -301,7 +298,7 @@ func (m *Machine) expireJobs() {
 			m.endJob(j, fmt.Errorf("it was not stored in %v", jobLimit))
 		case j.copies():
 			m.endCopy(j, errors.New("its processes were not copied in time"))
-		case m.now.Before(j.deadline):
+		case slices.ContainsFunc(m.queue, func(hit *Hit) bool { return hit.Holder == j.record.Holder }):
 			m.giveWay(j, errNoTurn)
 		default:
 			m.endRecord(j, fmt.Errorf("a record may take %v", jobLimit))

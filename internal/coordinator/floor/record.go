@@ -11,12 +11,10 @@ import (
 	"lull.example/lull/internal/hostapi"
 )
 
-// A record takes its turn like any hit, under a holder that nobody is shown. It then steps,
+// A record has its turn when no user's hit waits, under a holder that nobody is shown. It then steps,
 // and each step's processes are copied while the next is planned.
 
 const (
-	// turnLimit is how long a record waits for others to be done with its pause.
-	turnLimit = 5 * time.Second
 	// recordedStepLimit bounds the time that the fleet runs for one recorded step, with the longest stall that it can
 	// outlast. The crew gives up sooner if there is no stall.
 	recordedStepLimit = 5 * time.Second
@@ -28,8 +26,7 @@ var errNoTurn = errors.New("someone else had the fleet")
 
 type record struct {
 	Holder
-	turnBy time.Time // zero once it has had its turn
-	steps  int       // begun so far
+	steps int // begun so far
 }
 
 func (h Holder) records() bool { return strings.HasPrefix(h.User, recorderPrefix) }
@@ -53,7 +50,7 @@ func (m *Machine) isHeld() bool {
 func (m *Machine) beginRecord(hit *Hit) {
 	j := m.beginJob(api.JobRecord, hit.Holder, hit, copyLimit)
 	hit.Holder = Holder{User: recorderPrefix + hit.ID}
-	j.record = &record{Holder: hit.Holder, turnBy: m.now.Add(turnLimit)}
+	j.record = &record{Holder: hit.Holder}
 }
 
 func (m *Machine) advanceRecord(j *job) {
@@ -65,7 +62,6 @@ func (m *Machine) advanceRecord(j *job) {
 		}
 		return
 	}
-	r.turnBy = time.Time{}
 	if m.step != nil || !m.stopped || j.copies() {
 		return
 	}
@@ -79,6 +75,9 @@ func (m *Machine) advanceRecord(j *job) {
 	switch {
 	case r.steps == j.hit.Record:
 		m.endRecord(j, nil)
+	case slices.ContainsFunc(m.queue, (*Hit).isShown): // its thread stays parked, so it goes on when they have continued
+		m.queue = append(m.queue, m.current)
+		m.release(func(h hold) bool { return h.User == r.User }, m.notice)
 	case len(m.holds) > 1:
 		m.giveWay(j, errors.New(m.holds[1].User+" paused the fleet"))
 	default:
