@@ -37,6 +37,7 @@ type options struct {
 	stage.Options
 	period        time.Duration
 	users, rounds int
+	loseHost      bool
 	pause         bool
 }
 
@@ -51,10 +52,11 @@ func main() {
 	flag.IntVar(&o.users, "users", 60, "how many engineers")
 	flag.IntVar(&o.rounds, "rounds", 1, "how many snapshots each takes")
 	flag.BoolVar(&o.pause, "pause", false, "pause the fleet for each snapshot")
+	flag.BoolVar(&o.loseHost, "lose-host", false, "cut off the host with no services, a quarter of the way through; not for the near fleet")
 	flag.Parse()
 
 	chosen, known := shapes[*fleet]
-	if !known || flag.NArg() > 0 || o.users < 1 || o.rounds < 1 {
+	if !known || flag.NArg() > 0 || o.users < 1 || o.rounds < 1 || o.loseHost && chosen.FarDelay == 0 {
 		log.Fatal("give a known --fleet, at least one user and one round, and no arguments: see -h")
 	}
 	o.Shape, o.Rate, o.period = chosen.Shape, cmp.Or(o.Rate, chosen.rate), cmp.Or(o.period, chosen.period)

@@ -44,6 +44,9 @@ func (o options) measure(ctx context.Context, fleet *stage.Stage) (*result, erro
 	var crowd sync.WaitGroup
 	for i, start := 0, time.Now(); i < len(r.attempts) && ctx.Err() == nil; i++ {
 		time.Sleep(time.Until(start.Add(time.Duration(i) * o.period / time.Duration(o.users))))
+		if o.loseHost && i == len(r.attempts)/4 {
+			fleet.Network.Cut(fleet.Hosts[o.Hosts].Name)
+		}
 		crowd.Go(func() { r.attempts[i] = engineers[i%o.users].takeSnapshot(ctx) })
 	}
 	crowd.Wait()

@@ -262,8 +262,9 @@ func (p *Local) Frozen() ([]Frozen, error) {
 }
 
 // Glance is the freezer's. It also returns the threads as Frozen does.
-func (p *Local) Glance(pages []uint64, fork bool) (freeze.Glimpse, []Frozen, error) {
-	glimpse, err := p.freezer.Glance(freeze.GlanceRequest{PID: p.pid, Pages: pages, Fork: fork})
+func (p *Local) Glance(request freeze.GlanceRequest) (freeze.Glimpse, []Frozen, error) {
+	request.PID = p.pid
+	glimpse, err := p.freezer.Glance(request)
 	if p.Exited() { // or has run another program
 		return freeze.Glimpse{}, nil, ErrExited
 	}

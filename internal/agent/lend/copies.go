@@ -39,8 +39,10 @@ type Copies struct {
 	buffer   *dump.Buffer
 	leases   leases
 	glances  glances
+	forks    forkRoom
 	fitness  fitnesses
 	sending  pace
+	copying  sync.Mutex // held while a fork is read, which leaves the other cores to the services
 
 	mu    sync.Mutex
 	bases map[baseKey]*base

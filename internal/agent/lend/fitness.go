@@ -1,6 +1,7 @@
 package lend
 
 import (
+	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -15,7 +16,10 @@ const fitnessLife = warmPeriod + 2*time.Second
 
 // A fitness has the facts about forking a member that are slow to find.
 type fitness struct {
+	cgroups             string
 	spare, machineSpare int64
+	spareTasks          int64
+	isInit              bool // of a PID namespace, so its forks end with it
 	err                 error
 	found               time.Time
 }
@@ -34,7 +38,11 @@ func (t *fitnesses) of(m *members.Member, age time.Duration) fitness {
 	if time.Since(f.found) <= age {
 		return f
 	}
-	f = fitness{proc.SpareMemoryOf(m.PID), proc.MachineSpareMemory(), freeze.CheckFork(m.PID, m.PID), time.Now()}
+	cgroups, _ := proc.Read(m.PID, "cgroup") // one that has ended cannot be forked anyway
+	f = fitness{
+		cgroups: string(cgroups), spare: proc.SpareMemoryOf(m.PID), machineSpare: proc.MachineSpareMemory(), spareTasks: proc.SpareTasksOf(m.PID),
+		isInit: proc.InnerID(m.PID) == 1, err: freeze.CheckFork(m.PID, m.PID), found: time.Now(),
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.byMember == nil {
@@ -43,4 +51,37 @@ func (t *fitnesses) of(m *members.Member, age time.Duration) fitness {
 	maps.DeleteFunc(t.byMember, func(_ *members.Member, old fitness) bool { return time.Since(old.found) > fitnessLife })
 	t.byMember[m] = f
 	return f
+}
+
+// forkRoom keeps the forks that are alive within their parents' limits. Its zero value is ready.
+type forkRoom struct {
+	mu    sync.Mutex
+	forks map[*fitness]int64 // with the most memory that each could come to take
+}
+
+// reserve makes room for a fork until free is called, or says why there is none.
+func (r *forkRoom) reserve(of fitness, size int64) (free func(), _ error) {
+	const tasksOfFork, tasksForService = 2, 32
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	onMachine, inCgroups, tasks := size, size, int64(tasksOfFork)
+	for other, size := range r.forks {
+		if onMachine += size; other.cgroups == of.cgroups {
+			inCgroups, tasks = inCgroups+size, tasks+tasksOfFork
+		}
+	}
+	switch {
+	case of.spare < inCgroups+size/2 || of.machineSpare < 2*onMachine:
+		return nil, errors.New("it has too little memory to spare for a fork")
+	case of.spareTasks < tasks+tasksForService:
+		return nil, errors.New("it is too near its limit on processes for a fork")
+	case r.forks == nil:
+		r.forks = map[*fitness]int64{}
+	}
+	r.forks[&of] = size
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.forks, &of)
+	}, nil
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
@@ -15,6 +14,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/snapshot/dump"
@@ -38,7 +38,8 @@ type glimpse struct {
 	source      dump.Source
 	rest        snapshot.Dump // all but its memory
 	moment      hostapi.Moment
-	size        int64 // of its fork
+	size        int64  // of its fork
+	free        func() // gives back the room for that
 	whyUnforked error
 	lacksPages  bool // that it needs, and another attempt may get
 	err         error
@@ -55,8 +56,6 @@ type namedGlimpse struct {
 
 // glances keeps the glimpses of running members. Its zero value is ready.
 type glances struct {
-	forked atomic.Int64 // bytes, in all forks
-
 	mu     sync.Mutex
 	byName map[string]*namedGlimpse
 	// A member has one glance at a time. Latest is the last that was begun or queued, and open is one that has yet to begin.
@@ -105,7 +104,7 @@ func (t *glances) release(g *glimpse) {
 	defer t.mu.Unlock()
 	if g.users--; g.users == 0 && g.Glance != nil {
 		g.Close()
-		t.forked.Add(-g.size)
+		g.free()
 	}
 }
 
@@ -140,24 +139,37 @@ func (t *glances) drop(name string) {
 	}
 }
 
-// checkFork says why a member is not to be forked now. It also returns the most memory that its fork could come to take.
-func (a *Copies) checkFork(m *members.Member) (size int64, _ error) {
+// checkFork says why a member is not to be forked now. Otherwise it makes room for the fork, until free is called.
+func (a *Copies) checkFork(m *members.Member) (size int64, free func(), _ error) {
 	size = int64(proc.Written(m.PID))
 	if size > largestFork {
-		return 0, fmt.Errorf("its %d MiB are too many to fork unnoticed", size>>20)
+		return 0, nil, fmt.Errorf("its %d MiB are too many to fork unnoticed", size>>20)
 	}
 	known := a.fitness.of(m, fitnessLife)
+	if known.spare < 8*largestFork { // it may have grown since
+		known = a.fitness.of(m, 0)
+	}
 	if known.err != nil {
-		return 0, fmt.Errorf("it cannot be forked: %w", known.err)
+		return 0, nil, fmt.Errorf("it cannot be forked: %w", known.err)
 	}
-	if known.spare < size+size/4 || known.machineSpare < 2*(size+a.glances.forked.Load()) {
-		return 0, errors.New("it has too little memory to spare for a fork")
+	free, err := a.forks.reserve(known, size)
+	return size, free, err
+}
+
+// whyUnforked is checkFork, but keeps no room.
+func (a *Copies) whyUnforked(m *members.Member) error {
+	_, free, err := a.checkFork(m)
+	if err == nil {
+		free()
 	}
-	return size, nil
+	return err
 }
 
 // CheckGlance answers the call of that name. It also does the work that would make a member's first glance slow.
 func (a *Copies) CheckGlance(_ context.Context, intent hostapi.Intent) (problem string, _ error) {
+	if a.governor.StaysFull() && a.leases.isBehind() { // a pause frees the cores, and more forks would take them from the services
+		return "a host's cores are full, and it is behind with earlier snapshots", nil
+	}
 	for _, m := range a.Members.Living() {
 		if m.Local == nil || !intent.Covers(m.Group) {
 			continue
@@ -166,8 +178,8 @@ func (a *Copies) CheckGlance(_ context.Context, intent hostapi.Intent) (problem 
 		if err != nil { // it has ended
 			continue
 		}
-		_, err = a.checkFork(m)
-		if err = cmp.Or(err, planned.CheckShared()); err != nil && !m.Local.Exited() {
+		_, err = planned.SharedFiles()
+		if err = cmp.Or(a.whyUnforked(m), err, planned.CheckShared()); err != nil && !m.Local.Exited() {
 			return fmt.Sprintf("%s: %v", m.Name, err), nil
 		}
 	}
@@ -200,11 +212,13 @@ func (a *Copies) Glance(_ context.Context, request hostapi.DumpRequest) (hostapi
 
 // glanceAt returns a glimpse that must be released.
 func (a *Copies) glanceAt(m *members.Member, request hostapi.DumpRequest) *glimpse {
-	size, whyUnforked := a.checkFork(m)
+	whyUnforked := a.whyUnforked(m)
+	mayEnd := request.Hit != 0 && a.fitness.of(m, fitnessLife).isInit // as after log.Fatal
 	for attempt := 1; ; attempt++ {
-		g := a.glances.take(m, whyUnforked == nil, func(g *glimpse) {
-			g.source, g.size, g.whyUnforked = sourceOf(m), size, whyUnforked
-			if whyUnforked != nil {
+		needsRoots := whyUnforked != nil || mayEnd
+		g := a.glances.take(m, !needsRoots, func(g *glimpse) {
+			g.source, g.whyUnforked, g.free = sourceOf(m), whyUnforked, func() {}
+			if needsRoots {
 				g.source.Roots = func() []image.Range { return a.rootsOf(m, request, false) }
 			}
 			g.err = a.look(g)
@@ -214,7 +228,7 @@ func (a *Copies) glanceAt(m *members.Member, request hostapi.DumpRequest) *glimp
 		}
 		a.glances.release(g)
 		if attempt == glanceAttempts-1 && whyUnforked == nil && g.err != nil {
-			size, whyUnforked = 0, fmt.Errorf("it could not be forked: %w", g.err)
+			whyUnforked = fmt.Errorf("it could not be forked: %w", g.err)
 		}
 	}
 }
@@ -225,13 +239,23 @@ func (a *Copies) look(g *glimpse) error {
 	if err != nil {
 		return err
 	}
-	g.rest = snapshot.Dump{Parked: local.Parked(), Detours: local.Detours(), Identity: local.IdentityNow()}
-	seen, threads, err := local.Glance(planned.Asked, g.whyUnforked == nil)
+	request := freeze.GlanceRequest{Pages: planned.Asked, Fork: g.whyUnforked == nil}
+	if request.Fork {
+		request.Unmapped, err = planned.SharedFiles()
+	}
+	if request.Fork && err == nil {
+		g.size, g.free, err = a.checkFork(g.member)
+	}
 	if err != nil {
 		return err
 	}
+	g.rest = snapshot.Dump{Parked: local.Parked(), Detours: local.Detours(), Identity: local.IdentityNow()}
+	seen, threads, err := local.Glance(request)
+	if err != nil {
+		g.free()
+		return err
+	}
 	planned.Keep(seen.Pages, seen.Fork, g.size/4)
-	a.glances.forked.Add(g.size)
 	g.Glance, g.rest.Threads, g.lacksPages = planned, threads, planned.NeedsPages() && len(seen.Pages) == 0
 	g.rest.Parked = slices.DeleteFunc(g.rest.Parked, func(t target.Thread) bool { return !local.Traps.IsParked(t.Hit) })
 	g.moment = hostapi.Moment{Incarnation: g.member.Incarnation, Number: uint64(time.Now().UnixNano())}
@@ -249,6 +273,10 @@ func (a *Copies) dumpGlanced(request hostapi.DumpRequest) (hostapi.Dumped, error
 		request.G = g.hit.Registers.G()
 	}
 	c, err := a.leases.lendBest(request, g.moment, func() (*dump.Copy, error) {
+		if request.Wait == 0 {
+			a.copying.Lock()
+			defer a.copying.Unlock()
+		}
 		source := g.source
 		source.Roots = func() []image.Range { return rootsIn(g, request) }
 		c, err := a.buffer.CopyGlance(g.Glance, g.whyUnforked, source, optionsOf(request))

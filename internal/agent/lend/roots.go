@@ -140,6 +140,9 @@ func (a *Copies) rootsOf(m *members.Member, request hostapi.DumpRequest, isFroze
 			stacks, chain, objects = typed.Stacks, typed.Chain, append(objects, typed.Memory.Ranges...)
 		}
 	}
+	if !isFrozen { // the search for its other goroutines looks at them all, which the request cannot wait for
+		chain = token.Chain{}
+	}
 	return rankRoots(m, m.Local, request, chain, stacks, objects)
 }
 

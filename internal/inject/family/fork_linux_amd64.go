@@ -39,7 +39,14 @@ type ForkInput struct {
 	AllSignals, NoSignals, Renewal uint64
 	Wait, Life                     unix.Timespec
 	Name                           [16]byte
+	Unmapped                       Unmapped
 }
+
+// MaxUnmapped is how many mappings a fork can drop. A mapping keeps its file open, and so any lock on that.
+const MaxUnmapped = 8
+
+// Unmapped has the address and the size of each.
+type Unmapped [MaxUnmapped][2]uint64
 
 // NewForkFrame returns the frame for a thread that is to go on with some registers and a signal mask. RCX and R11 are lost, as in any system call.
 func NewForkFrame(regs *unix.PtraceRegs, mask uint64) ForkFrame {

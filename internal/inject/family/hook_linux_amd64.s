@@ -10,6 +10,7 @@
 #define SYS_close          3
 #define SYS_fstat          5
 #define SYS_mmap           9
+#define SYS_munmap         11
 #define SYS_rt_sigprocmask 14
 #define SYS_getpid         39
 #define SYS_getsockopt     55
@@ -350,7 +351,18 @@ child:
 	SYSCALL
 	TESTQ AX, AX
 	JNE   exit
-	CALL  consent<>(SB)
+	LEAQ  INPUT(ForkInput_Unmapped), BX
+	MOVL  $const_MaxUnmapped, R12
+
+unmap:
+	MOVQ (BX), DI
+	MOVQ 8(BX), SI
+	MOVL $SYS_munmap, AX
+	SYSCALL
+	ADDQ $16, BX
+	DECL R12
+	JNE  unmap
+	CALL consent<>(SB)
 
 	// With another page in the gate's place, the agent takes it for neither a member nor a stray.
 	MOVL $const_gateAddress, DI

@@ -44,7 +44,7 @@ func (f *forker) hasForked() bool { return f != nil && f.frame.Child != 0 }
 func (f *forker) isBack() bool { return f != nil && f.isReturned }
 
 // borrowThread returns nil if no stopped thread was asleep.
-func (p *process) borrowThread() (*forker, error) {
+func (p *process) borrowThread(unmapped family.Unmapped) (*forker, error) {
 	for _, th := range p.threads {
 		f := &forker{pid: p.pid, tid: th.tid}
 		if !th.stopped || unix.PtraceGetRegs(th.tid, &f.regs) != nil {
@@ -53,7 +53,7 @@ func (p *process) borrowThread() (*forker, error) {
 		_, signal := peek(th.tid, unix.WNOTHREAD)
 		next, isAsleep := afterRestart(f.regs)
 		if isAsleep && signal == 0 {
-			return f, f.start(&next)
+			return f, f.start(&next, unmapped)
 		}
 	}
 	return nil, nil //nolint:nilnil // a late thread may yet do
@@ -75,7 +75,7 @@ func afterRestart(regs unix.PtraceRegs) (_ unix.PtraceRegs, isAsleep bool) {
 	return regs, true
 }
 
-func (f *forker) start(next *unix.PtraceRegs) error {
+func (f *forker) start(next *unix.PtraceRegs, unmapped family.Unmapped) error {
 	const redZone = 128
 	var mask uint64
 	err := errors.Join(CheckFork(f.pid, f.tid), signalMask(unix.PTRACE_GETSIGMASK, f.tid, &mask))
@@ -83,6 +83,7 @@ func (f *forker) start(next *unix.PtraceRegs) error {
 		return err
 	}
 	f.frame = family.NewForkFrame(next, mask)
+	f.frame.Unmapped = unmapped
 	f.frameAt = (f.regs.Rsp - redZone - uint64(unsafe.Sizeof(f.frame))) &^ 15
 	err = proc.Poke(f.tid, f.frameAt, &f.frame)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/family"
 )
 
 // A glance freezes a process while its clock runs, so it must be too short to feel. The tracer's own thread
@@ -38,7 +39,8 @@ type GlanceRequest struct {
 	// a fork is of one moment whatever they do.
 	Pages []uint64
 	// Fork asks for a fork too, as package family describes it.
-	Fork bool
+	Fork     bool
+	Unmapped family.Unmapped
 }
 
 // A Glimpse is a process at one moment.
@@ -245,7 +247,7 @@ func (g *glance) read(p *process) {
 
 func (g *glance) advanceFork(p *process) (err error) {
 	if g.forker == nil {
-		g.forker, err = p.borrowThread()
+		g.forker, err = p.borrowThread(g.request.Unmapped)
 	}
 	if g.forker == nil && len(g.spared) > 0 && !slices.ContainsFunc(p.threads, func(th thread) bool { return !th.stopped }) {
 		g.spared = g.spared[:len(g.spared)-1] // none was asleep after all

@@ -14,8 +14,8 @@ import (
 	"lull.example/lull/internal/inject/family"
 )
 
-// forkPeriod is how often a fork is renewed, and its memory looked at.
-const forkPeriod = 100 * time.Millisecond
+// forkPeriod is how often a fork is renewed, and its memory looked at. With ampleMemory to spare, that is a second longer.
+const forkPeriod, ampleMemory = 100 * time.Millisecond, 2 << 30
 
 var errForkGone = errors.New("its fork ended before it was read")
 
@@ -39,8 +39,15 @@ func keepFork(id proc.ID, leastSpare int64) *fork {
 			return
 		}
 		defer unix.Close(pidfd)
-		for notify.Sleep(ctx, forkPeriod); ctx.Err() == nil && proc.SpareMemoryOf(id.Pid) >= leastSpare; notify.Sleep(ctx, forkPeriod) {
+		for notify.Sleep(ctx, forkPeriod); ctx.Err() == nil; notify.Sleep(ctx, forkPeriod) {
+			spare := proc.SpareMemoryOf(id.Pid)
+			if spare < leastSpare {
+				break
+			}
 			_ = unix.PidfdSendSignal(pidfd, family.ForkRenewal, nil, 0) // these fail only if it has ended
+			if spare > ampleMemory {
+				notify.Sleep(ctx, time.Second)
+			}
 		}
 		_ = unix.PidfdSendSignal(pidfd, unix.SIGKILL, nil, 0)
 	}()
@@ -70,3 +77,6 @@ func (f *fork) isReady() bool {
 	name, _ := proc.Read(f.id.Pid, "comm")
 	return string(name) == family.ForkName+"\n"
 }
+
+// isWhole reports whether the fork still has its memory, which it loses a little before it has ended.
+func (f *fork) isWhole() bool { return proc.Written(f.id.Pid) > 0 && f.id.Alive() }

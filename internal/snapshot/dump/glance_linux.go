@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/base/budget"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/family"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
 )
@@ -36,13 +37,13 @@ type Glance struct {
 	Asked []uint64
 }
 
-// PlanGlance prepares to glance at a running process. If it is not to be forked, from.Roots must say what to read.
+// PlanGlance prepares to glance at a running process. If it is not to be forked, or its fork may not last, from.Roots must say what to read.
 func PlanGlance(from Source) (*Glance, error) {
 	l, err := readSome(from, bestLister(), func(l *listing, m mapping) bool { return !m.isAnonymous() && !l.isExecutable(m) })
 	if err != nil {
 		return nil, err
 	}
-	shared, fileRoom, room := without(within(l.external, l.shared), l.away), uint64(glancedFileBytes), uint64(glancedBytes)
+	shared, fileRoom, room := without(within(l.external, l.changeable()), l.away), uint64(glancedFileBytes), uint64(glancedBytes)
 	ranked := [][]image.Range{shortestFirst(within(shared, l.written)), first(shortestFirst(without(shared, l.written)), &fileRoom)}
 	if from.Roots != nil {
 		ranked = slices.Insert(ranked, 0, nearRoots(from, l), l.globals)
@@ -57,6 +58,22 @@ func PlanGlance(from Source) (*Glance, error) {
 		}
 	}
 	return g, nil
+}
+
+// changeable returns the mappings whose files' pages may change under a fork. A private one shows each write to its file, until the process writes that page.
+func (l *layout) changeable() []image.Range {
+	return image.Merge(slices.Concat(l.shared, l.privateFiles))
+}
+
+// SharedFiles returns the mappings that a fork must drop, since they would keep their files locked.
+func (g *Glance) SharedFiles() (files family.Unmapped, _ error) {
+	if len(g.parent.sharedFiles) > len(files) {
+		return files, fmt.Errorf("a fork would keep some of its %d mapped files open", len(g.parent.sharedFiles))
+	}
+	for i, r := range g.parent.sharedFiles {
+		files[i] = [2]uint64{r.Addr, r.Size}
+	}
+	return files, nil
 }
 
 // readAssigned reads the values that `set` has made. They hardly ever change, so they are read before and after, and need no freeze.
@@ -151,6 +168,16 @@ func (g *Glance) ReadAt(buf []byte, addr int64) (n int, _ error) {
 
 // CopyGlance is Copy for a glance, which stands for the source's PID and Memory. WhyUnforked says why it has no fork, if so.
 func (b *Buffer) CopyGlance(g *Glance, whyUnforked error, from Source, options Options) (*Copy, error) {
+	c, err := b.copyGlance(g, whyUnforked, from, options)
+	if err != nil && g.fork != nil && g.from.Roots != nil && !g.fork.isWhole() {
+		unforked := *g
+		unforked.fork = nil
+		return b.copyGlance(&unforked, errForkGone, from, options)
+	}
+	return c, err
+}
+
+func (b *Buffer) copyGlance(g *Glance, whyUnforked error, from Source, options Options) (*Copy, error) {
 	from.Memory, from.Assigned, from.isBesideServices = g, nil, true
 	l, err := g.layout(from)
 	if err != nil {
@@ -160,7 +187,7 @@ func (b *Buffer) CopyGlance(g *Glance, whyUnforked error, from Source, options O
 		l.lacks = fmt.Sprintf("only the %.1f MiB that matter most to its request were copied, since %v; --pause copies more", float64(snapshot.SizeOf(l.wanted))/(1<<20), whyUnforked)
 	}
 	c, err := b.copyOf(from, l, options)
-	if g.fork != nil && !g.fork.id.Alive() { // whatever it gave meanwhile may be wrong
+	if g.fork != nil && !g.fork.isWhole() { // whatever it gave meanwhile may be wrong
 		if c != nil {
 			c.Close()
 		}
@@ -213,8 +240,9 @@ func (g *Glance) forkLayout(from Source) (layout, error) {
 	}
 	empty := slices.DeleteFunc(anonymous, func(m mapping) bool { return len(within([]image.Range{m.Range}, l.wanted)) > 0 })
 	l.zero = without(l.zero, g.maybeWiped(empty))
-	// A fork's page tables lack the pages of files that were only read.
-	l.wanted = append(l.wanted, without(g.parent.external, g.parent.shared)...)
+	l.wanted = without(l.wanted, within(l.external, l.privateFiles))
+	// A fork's page tables lack the pages of libraries that were only read.
+	l.wanted = append(l.wanted, without(g.parent.external, g.parent.changeable())...)
 	return l, nil
 }
 

@@ -3,6 +3,7 @@ package dump
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -46,6 +47,13 @@ func TestAForkNeverGivesWhatItDoesNotHaveOfItsMoment(t *testing.T) {
 		defer func() { must.Succeed(t, unix.Munmap(mapped[name])) }()
 		mapped[name][0] = 1
 	}
+	file := must.Get(os.Create(filepath.Join(t.TempDir(), "mapped")))
+	defer file.Close()
+	must.Get(file.Write(slices.Repeat([]byte{1}, page)))
+	for name, flags := range map[string]int{"private file's": unix.MAP_PRIVATE, "shared file's": unix.MAP_SHARED} {
+		mapped[name] = must.Get(unix.Mmap(int(file.Fd()), 0, page, unix.PROT_READ, flags|unix.MAP_POPULATE))
+		defer func() { must.Succeed(t, unix.Munmap(mapped[name])) }()
+	}
 	addr := func(name string) uint64 { return uint64(uintptr(unsafe.Pointer(&mapped[name][0]))) }
 	must.Succeed(t, errors.Join(unix.Madvise(mapped["wiped"], unix.MADV_WIPEONFORK), unix.Madvise(mapped["unforked"], unix.MADV_DONTFORK)))
 	memory := must.Get(os.Open("/proc/self/mem"))
@@ -56,8 +64,14 @@ func TestAForkNeverGivesWhatItDoesNotHaveOfItsMoment(t *testing.T) {
 	read[slices.Index(g.Asked, addr("read"))] = slices.Clone(mapped["read"])
 	child := int(forkSelf(must.Get(unix.BytePtrFromString(family.ForkName))))
 	g.Keep(read, must.Get(proc.Identify(child)), 0)
-	for _, m := range mapped {
-		m[0] = 2
+	for name, m := range mapped {
+		if !strings.HasSuffix(name, "file's") {
+			m[0] = 2
+		}
+	}
+	must.Get(file.WriteAt([]byte{2}, 0))
+	if dropped := must.Get(g.SharedFiles()); dropped[0] != [2]uint64{addr("shared file's"), page} {
+		t.Errorf("a fork would drop %x", dropped)
 	}
 
 	source.Roots = func() []image.Range { return []image.Range{pageAt(addr("private")), pageAt(addr("read"))} }
@@ -79,6 +93,12 @@ func TestAForkNeverGivesWhatItDoesNotHaveOfItsMoment(t *testing.T) {
 	must.Get(unix.Wait4(child, nil, unix.WALL, nil))
 	if _, err := NewBuffer(0).CopyGlance(g, nil, source, Options{}); err == nil {
 		t.Error("a fork that has ended was copied")
+	}
+	g.from.Roots = source.Roots // as for a container's first process
+	c = must.Get(NewBuffer(0).CopyGlance(g, nil, source, Options{}))
+	defer c.Close()
+	if c.Size() != page || c.Lacks == "" {
+		t.Errorf("without its fork, the copy has %d bytes and lacks %q", c.Size(), c.Lacks)
 	}
 }
 

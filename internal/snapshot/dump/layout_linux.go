@@ -29,6 +29,8 @@ type layout struct {
 	external, away []image.Range
 	// shared has the mappings that a fork would share, and written those of them that the process may have written.
 	shared, written []image.Range
+	// sharedFiles and privateFiles are the mappings of files that are no programs.
+	sharedFiles, privateFiles []image.Range
 	// writable has the private mappings that are.
 	writable []image.Range
 	// globals are the executable's variables, and the values that `set` has made.
@@ -78,6 +80,15 @@ func readSome(from Source, list lister, isListed func(*listing, mapping) bool) (
 	l.executable, _ = os.Readlink(proc.Path(pid, "exe")) // with none, its pages count as any file's
 	for _, m := range mappings {
 		l.survey(m)
+	}
+	for _, m := range mappings {
+		switch {
+		case m.isAnonymous() || !m.isMemory() || l.programs[m.file]:
+		case !m.shared:
+			l.privateFiles = add(l.privateFiles, m.Range)
+		case !m.isNameless():
+			l.sharedFiles = add(l.sharedFiles, m.Range)
+		}
 	}
 	// The smallest come first, so that a large one cannot use up what they need.
 	slices.SortStableFunc(mappings, func(a, b mapping) int { return cmp.Compare(a.Size, b.Size) })

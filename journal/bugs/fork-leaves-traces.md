@@ -1,0 +1,12 @@
+# A snapshot's fork can keep a closed file for a moment, or stay as a zombie
+
+Open.
+
+Found by a model tester. A service that closed and reopened a port and a lock all the time failed to do so in 3 of 120 snapshots. One that ran `exec` while its fork lived kept a zombie named `lull-snapshot`.
+
+**Cause.** The fork shares its parent's table of files until it drops it. The likely cause, not proved, is that the kernel copies the lowest 64 descriptors as it does so, and the fork may lose its core just then.
+It also has its parent's mapped files until it first runs. An `exec` ends the thread that would have collected the fork.
+
+**Considered.** Never dropping the table. A close would then always take effect, but the ports of a service that crashed just after its hit would stay open until the copy was made.
+
+**Left.** No test in the repository shows this yet.
