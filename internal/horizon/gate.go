@@ -51,6 +51,8 @@ func (c *Coordinator) planGate(now int64) {
 		g.GateClosed = false
 	case v.asker == 0 && v.echo != 0:
 		g.GateClosed = true
+	case v.echo == 0 && !g.GateClosed: // some host has yet to say whether it has such a request
+		c.hasten(now)
 	}
 }
 

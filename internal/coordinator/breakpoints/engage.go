@@ -23,8 +23,14 @@ func (c *Service) needStops(intent hostapi.Intent) (done func()) {
 
 // awaitStops waits until a breakpoint's first hit could stop the fleet. If that cannot be, hits are captured, and describe warns of it.
 func (c *Service) awaitStops(ctx context.Context, intent hostapi.Intent) {
-	if !intent.CanStop() || intent.GateKey() != 0 && !c.expect(ctx, intent) {
+	if !intent.CanStop() {
 		return
+	}
+	if intent.GateKey() != 0 {
+		mayBeInside := c.expect(ctx, intent)
+		if !mayBeInside && !c.Clock.AreStopsOff(c.Clock.Status()) { // or else the gates may be open
+			return
+		}
 	}
 	defer c.Clock.NeedStops()()
 	_ = c.Clock.AwaitEngaged(ctx)

@@ -41,6 +41,15 @@ func TestALocalFleetHardlyFeelsTheGateAndIsSoonFreeAgain(t *testing.T) {
 	}
 }
 
+func TestGatesCloseAsSoonAsANewFleetHasItsClock(t *testing.T) {
+	for seed := range 5 {
+		r := clean(t, networks[0].gated(seed, 2*sec, Step{At: 50 * ms, Op: Enter, Host: 1, For: time.Hour}))
+		if len(r.Entries) != 1 || !r.Entries[0].Held {
+			t.Errorf("seed %d: %+v", seed, r.Entries)
+		}
+	}
+}
+
 // Where stops cannot be had, a request still waits only at its first gate.
 func TestGatesOpenTogetherAfterAFailure(t *testing.T) {
 	t.Parallel()
