@@ -82,6 +82,14 @@ And a second: a host that came back reported no gap from its old plan, a step wa
 
 With short steps, 1,000 local hosts took 572 ms to engage, where their test allows 300. So fleets of over 128 hosts keep their long steps, and gain only the halving.
 
+The time cannot be won back with the bound kept. D is 2.4 s and a step at most twice 14 ms, so engaging takes at least 86 rounds. On the benchmarks' far fleet that is about 1.45 s, and lull takes about 1.6.
+
+| Way down, estimated for that fleet | Time | What it gives up |
+|---|---|---|
+| Steps of 78 ms, as the largest fleets have | 0.8 s | A cut host ends 40 ms apart. |
+| Stops at a lead of 750 ms | 1.0 s | A young pause ends after a stall of 0.7 s, and allows no step at first. |
+| A debt that stands in the far future, and is brought near on demand | No gain | Moving it changes the next 2 s by just as much. |
+
 ## A pause that lapses
 
 With a short ramp, the clock no longer crawls for long while processes thaw. So a host now thaws 50 ms before its ramp. That showed a host that had hit, but never heard of the pause,
