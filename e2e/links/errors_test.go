@@ -29,7 +29,11 @@ func hasFunction(frames []api.Frame, name string) bool {
 
 // Each server's failure stops with its error and its callers, and then its caller's does.
 func checkErrors(f *fleet) {
-	f.Admin.Do("break", "*", "error")
+	line := rig.Ask[api.Breakpoint](f.Admin, "break", "relay", "main.fail").Line
+	f.Admin.Finish()
+	if warning := rig.Ask[api.Breakpoint](f.Admin, "break", "*", "error").Warning; warning != "" {
+		f.t.Errorf("the breakpoint has the warning %q", warning)
+	}
 	for way, want := range map[string]struct{ answer, handler, request string }{
 		"http":  {"GET /: 502", "main.serveHTTP", "request.URL.RawQuery"},
 		"h2":    {"GET /: 502", "main.serveHTTP", "request.URL.RawQuery"},
@@ -42,7 +46,7 @@ func checkErrors(f *fleet) {
 		id, wait := f.fail(way + ":a,fail:closed")
 		hit := f.Admin.Wait()
 		frames := f.stack("")
-		if hit.Process != "a" || hit.Error != fmt.Sprintf("%s: closed for %d/", want.answer, id) || !hasFunction(frames, want.handler) || !hasFunction(frames, "main.door") {
+		if hit.Process != "a" || hit.Error != fmt.Sprintf("%s: closed for %d/, made at relay/calls.go:%d", want.answer, id, line) || !hasFunction(frames, want.handler) || !hasFunction(frames, "main.door") {
 			f.t.Errorf("%s: the first stop is in %s, with %q:%s", way, hit.Process, hit.Error, describe(frames))
 		}
 		if got := f.Admin.Print(want.request); !strings.Contains(got, "closed") {

@@ -32,6 +32,10 @@ func planFor(importPath string, files fileSet) (plan, bool) {
 		return syscallPlan, files.has("syscall_linux_amd64.")
 	case "sync":
 		return plan{added: []string{"sync.go"}}, true
+	case "fmt":
+		return fmtPlan, true
+	case "google.golang.org/grpc/status":
+		return grpcStatusPlan, true
 	case "reflect":
 		return plan{added: []string{"reflect.go"}}, true
 	case "net":

@@ -93,7 +93,7 @@ func (s callSearch) describe(call stitch.PlacedCall) api.LoggedCall {
 }
 
 func (s callSearch) noteForgotten(process string) {
-	s.notes[fmt.Sprintf("%s may have forgotten some of this request's calls, since a process keeps its last %d", process, token.MaxLogged)] = true
+	s.notes[fmt.Sprintf("%s may have forgotten some of this request's calls, since a process keeps its last %d; --times ends the logging sooner", process, token.MaxLogged)] = true
 }
 
 // noteMissing is for the processes that the request is known to have been in.

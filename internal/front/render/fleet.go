@@ -27,10 +27,14 @@ func (p *Printer) State(s api.FleetState) {
 		if h.Kind == api.HitStep {
 			cause = "Stepped"
 		}
-		p.line(append([]span{marked.of("%s", cause), plain.of(": "), strong.of("%s", Function(h.Function)), plain.of(" at %s in ", Position(h.File, h.Line))},
-			append(where(api.Frame{Process: h.Process, Group: h.Group, Host: h.Host}), lineInferred(h.LineInferred))...)...)
+		place := []span{strong.of("%s", Function(h.Function)), plain.of(" at %s in ", Position(h.File, h.Line))}
+		if h.Error != "" { // its function is lull's own
+			place = []span{plain.of("an error in ")}
+		}
+		p.line(slices.Concat([]span{marked.of("%s", cause), plain.of(": ")}, place,
+			where(api.Frame{Process: h.Process, Group: h.Group, Host: h.Host}), []span{lineInferred(h.LineInferred)})...)
 		if h.Error != "" {
-			p.Linef("Error: %s", h.Error)
+			p.line(strong.of("%s", h.Error))
 		}
 		if len(h.Returned) > 0 {
 			p.Linef("%s", Returned(h))

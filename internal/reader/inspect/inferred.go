@@ -7,6 +7,7 @@ import (
 	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/reader/stack"
 	"lull.example/lull/internal/reader/symbols"
+	"lull.example/lull/internal/token"
 )
 
 // In optimised code that lull build has not kept, values and lines are worked out by rules about the optimiser. New
@@ -22,7 +23,8 @@ func markInferred(v *api.Variable) {
 
 // isLineInferred reports whether only such rules say that a site is passed once in each run of its line.
 func (p *Process) isLineInferred(s *tables, at places.Site) bool {
-	if !at.Func.Unit.Optimised || p.finder(s).Sites().IsAnchored(at) {
+	isHook := at.Func.Name == token.ErrorFunction || at.Func.Name == token.PanicFunction // which are never inlined
+	if isHook || !at.Func.Unit.Optimised || p.finder(s).Sites().IsAnchored(at) {
 		return false
 	}
 	return at.When != nil || at.Func.Inlined != nil || !s.variables.IsKept(at.Func) || s.isOnlyAJump(at)

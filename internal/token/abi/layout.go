@@ -148,7 +148,7 @@ type LullRecord struct {
 	Stores bool
 	// Logging is the number in the LullCallLog of the call that it is making, or zero.
 	Logging uint64
-	// Answer is nil until it has handled a request while some breakpoint waited for errors.
+	// Answer is nil until it has worked for a request while some breakpoint waited for errors.
 	Answer *LullAnswer
 
 	// Asked is zero unless a server has called a handler on this goroutine.
@@ -183,6 +183,14 @@ type LullAnswer struct {
 	// Complaint is the text of the error with which its handler is about to answer.
 	Complaint string
 	Failed    bool
+	// Made has the last errors that the goroutine has made, oldest first.
+	Made [8]LullMadeError
+}
+
+// A LullMadeError is the text of an error, and the return addresses of the calls that made it.
+type LullMadeError struct {
+	Text    string
+	Returns [8]uintptr
 }
 
 // Bits of LullG.Jobs. Each says that two fields of the record count.

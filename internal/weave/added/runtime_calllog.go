@@ -40,7 +40,10 @@ func (LullLog) Leave() { getg().lull.Record.Logging = 0 }
 func lullCallLog() *LullCallLog { return (*LullCallLog)(unsafe.Pointer(lullCore.CallLog)) }
 
 func lullAddToLog(in *LullInbound, id uint64) LullLog {
-	call := LullLoggedCall{ID: id, Request: in.ID, Parent: in.Token.Caller, Since: lullHandlersRecord(in).Asked.Since, Start: nanotime()}
+	call := LullLoggedCall{ID: id, Request: in.ID, Parent: in.Token.Caller, Start: nanotime()}
+	if lullIsServed(in) {
+		call.Since = min((*g)(unsafe.Pointer(in.Handler)).lull.Record.Asked.Since, call.Start)
+	}
 	if in.ID&LullHijacked != 0 { // its caller's request has ended
 		call.Parent = LullLink{}
 	}

@@ -4,30 +4,31 @@ package runtime
 
 // A handler that answers with an error passes a place for a breakpoint.
 
-import "unsafe"
+import (
+	"internal/bytealg"
+	"internal/stringslite"
+	"unsafe"
+)
+
+// lullHasAnswers is set once any goroutine has a LullAnswer.
+var lullHasAnswers bool
 
 // LullAwaitsErrors reports whether the other functions here are of any use.
 func LullAwaitsErrors() bool {
 	return lullCore.Wanted&LullWantsErrors != 0 && getg().lull.Serving != nil
 }
 
-// lullAnswer returns that of this goroutine's request.
+// lullAnswer returns this goroutine's own, for its request.
 func lullAnswer() *LullAnswer {
-	in, r := getg().lull.Serving, lullHandlersRecord(getg().lull.Serving)
-	if r.Answer == nil || r.Answer.For != in.ID {
-		answer := new(LullAnswer)
-		answer.For, r.Answer = in.ID, answer
-		return answer
+	gp := getg()
+	r := gp.lull.Record
+	if r.Answer == nil {
+		r.Answer, lullHasAnswers = new(LullAnswer), true
+	}
+	if r.Answer.For != gp.lull.Serving.ID {
+		*r.Answer = LullAnswer{For: gp.lull.Serving.ID}
 	}
 	return r.Answer
-}
-
-// lullHandlersRecord returns this goroutine's own once the handler has returned.
-func lullHandlersRecord(in *LullInbound) *LullRecord {
-	if lullIsServed(in) {
-		return (*g)(unsafe.Pointer(in.Handler)).lull.Record
-	}
-	return getg().lull.Record
 }
 
 // LullKeepRequest notes the server's value for this goroutine's request.
@@ -44,13 +45,71 @@ func LullComplain(code int, text string) {
 	}
 }
 
+// MadeError notes where this goroutine has made an error. A handler that returns one has left that line by the time it is answered.
+func (LullMessages) MadeError(text string) {
+	if LullAwaitsErrors() {
+		lullNoteError(text)
+	}
+}
+
+func lullNoteError(text string) {
+	made := &lullAnswer().Made
+	if text != "" && !getg().m.hasCgoOnStack() { // C need not keep frame pointers
+		copy(made[:], made[1:])
+		last := &made[len(made)-1]
+		*last = LullMadeError{Text: text}
+		fpTracebackPCs(unsafe.Pointer(getfp()), last.Returns[:])
+	}
+}
+
+// placeOf returns the line of the program's own code that made the first error whose text ends a message, or "".
+func (answer *LullAnswer) placeOf(message string) string {
+	for i := range answer.Made {
+		made := &answer.Made[i]
+		if made.Text == "" || !stringslite.HasSuffix(message, made.Text) {
+			continue
+		}
+		if place := lullOwnLine(made.Returns[:]); place != "" {
+			return place
+		}
+	}
+	return ""
+}
+
+// lullOwnLine returns the innermost place among some return addresses that is in the program's own code, or "".
+func lullOwnLine(returns []uintptr) string {
+	folderOf := func(path string) string { return path[:bytealg.LastIndexByteString(path, '/')+1] }
+	parentOf := func(path string) string { return folderOf(stringslite.TrimSuffix(folderOf(path), "/")) }
+	_, here, _, _ := Caller(0)
+	for _, pc := range returns {
+		function := findfunc(pc)
+		if !function.valid() {
+			break
+		}
+		for inlined, call := newInlineUnwinder(function, pc-1); call.valid(); call = inlined.next(call) {
+			file, line := inlined.fileLine(call)
+			if folder := folderOf(file); folder != "" && !lullIsStandard(folder, parentOf(here)) && !lullIsDependency(folder) {
+				return file[len(parentOf(file)):] + ":" + lullDecimal(line)
+			}
+		}
+	}
+	return ""
+}
+
+func lullDecimal(number int) string {
+	last := "0123456789"[number%10:][:1]
+	if number < 10 {
+		return last
+	}
+	return lullDecimal(number/10) + last
+}
+
 func lullIsServerError(code int) bool { return code >= 500 && code < 600 }
 
 // LullAnswerHTTP is called with the status of a reply, and its text if that is known.
 func LullAnswerHTTP(code int, text string) {
 	if lullIsServerError(code) && LullAwaitsErrors() {
-		name := [...]byte{'5', '0' + byte(code/10%10), '0' + byte(code%10)}
-		LullFail(code, string(name[:]), text)
+		LullFail(code, lullDecimal(code), text)
 	}
 }
 
@@ -58,7 +117,7 @@ func LullAnswerHTTP(code int, text string) {
 //
 //go:noinline
 func LullFail(code int, name, message string) {
-	answer, asked := lullAnswer(), lullHandlersRecord(getg().lull.Serving).Asked
+	answer, asked := lullAnswer(), getg().lull.Record.Asked
 	if answer.Failed {
 		return
 	}
@@ -66,18 +125,23 @@ func LullFail(code int, name, message string) {
 	if message == "" {
 		message = answer.Complaint
 	}
-	var summary [400]byte // on the stack, where even a late agent finds it
+	const longest = 200
+	var summary [4 * longest]byte // on the stack, where even a late agent finds it
 	size := 0
 	add := func(separator, text string) {
 		if size > 0 && text != "" {
 			size += copy(summary[size:], separator)
 		}
-		size += copy(summary[size:], text)
+		size += copy(summary[size:], text[:min(len(text), longest)])
+		if len(text) > longest {
+			size += copy(summary[size:], "…")
+		}
 	}
 	add("", asked.Verb)
-	add(" ", asked.Path[:min(len(asked.Path), len(summary)/3)])
+	add(" ", asked.Path)
 	add(": ", name)
 	add(": ", message)
+	add(", made at ", answer.placeOf(message))
 	lullHandlerError(unsafe.String(&summary[0], size), code, message, asked.Path, answer.Request)
 }
 

@@ -65,6 +65,9 @@ func lullMoveOn(gp *g) {
 	if r.Handler {
 		r.Asked = LullAsked{}
 	}
+	if lullHasAnswers && r.Answer != nil {
+		*r.Answer = LullAnswer{} // or else it would keep the request alive
+	}
 	r.Handler, r.Started, r.Step = false, false, 0
 	r.Turn++
 }

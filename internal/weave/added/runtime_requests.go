@@ -214,7 +214,11 @@ func lullTurnTo(gp *g, in *LullInbound) {
 // LullHijack notes that a request's handler has taken over the connection. Only a tag
 // that the client itself sent, and that is given here, holds for what comes on that.
 func LullHijack(in *LullInbound, tag uint32) {
-	in.ID, in.Token.Tag = in.ID&^LullFlags|LullHijacked, tag
+	kept := uint64(LullHijacked)
+	if in.Token.Caller.Call == 0 { // so its picks are by the client's own headers
+		kept |= in.ID & LullPicked
+	}
+	in.ID, in.Token.Tag = in.ID&^LullFlags|kept, tag
 	if gp := getg(); gp.lull.Serving == in {
 		gp.lull.Tag = tag
 	}

@@ -113,7 +113,7 @@ func aside(ctx context.Context, to, job string) error {
 	return errors.Join(get(ctx, http.DefaultClient, urlOf(addressOf(to, "http"), job)), forward(ctx, job))
 }
 
-func fail(_ context.Context, why, job string) error { return errors.New(why + " for " + job) }
+func fail(_ context.Context, why, job string) error { return fmt.Errorf("%s for %s", why, job) }
 
 // ask makes a call of each kind that fails, and one of each that does not, and then makes the next hop itself.
 func ask(ctx context.Context, to, job string) error {
