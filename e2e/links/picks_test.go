@@ -39,45 +39,48 @@ func (f *fleet) logAtLeaf(spec api.BreakpointSpec) int {
 	return rig.Must(api.Break.Call(f.t.Context(), f.api, spec)).ID
 }
 
-// hitsOf clears a breakpoint, after which all of its hits are listed.
-func (f *fleet) hitsOf(breakpoint int) (hits []api.Hit) {
+// passesOf clears a breakpoint, and returns the passes that its processes found to be for it. A busy agent may have left some unread, or undecided.
+func (f *fleet) passesOf(breakpoint int) (passes []api.Hit) {
 	rig.Must(api.Clear.Call(f.t.Context(), f.api, api.ClearRequest{ID: breakpoint}))
-	for page := (api.HitList{More: true}); page.More; hits = append(hits, page.Hits...) {
-		page = rig.Must(api.GetHits.Call(f.t.Context(), f.api, api.HitsRequest{Breakpoint: breakpoint, After: page.Next}))
+	for page := (api.HitList{More: true}); page.More; passes = append(passes, page.Hits...) {
+		page = rig.Must(api.GetHits.Call(f.t.Context(), f.api, api.HitsRequest{Breakpoint: breakpoint, After: page.Next, Undecided: true}))
 	}
-	return hits
+	return slices.DeleteFunc(passes, func(pass api.Hit) bool { return strings.Contains(pass.Note, api.NoKnownOwner) })
 }
 
-func (f *fleet) checkLogged(what any, breakpoint int, want ...int) {
-	f.t.Helper()
-	var got []int
-	for _, hit := range f.hitsOf(breakpoint) {
-		id, _ := strconv.Atoi(hit.Message) // zero is no request's
-		got = append(got, id)
-	}
-	slices.Sort(got)
-	slices.Sort(want)
-	if !slices.Equal(got, want) {
-		f.t.Errorf("%v picked the requests %v, want %v", what, got, want)
+// expect sets two logpoints with one selector: for the requests that meet a condition, and for the rest. The process itself
+// tests both, so the check that it returns needs no pass to have been read. That wants so many passes of the first, and none of the second.
+func (f *fleet) expect(spec api.BreakpointSpec, condition string) (check func(count int)) {
+	spec.Condition = condition
+	wanted := f.logAtLeaf(spec)
+	spec.Condition = "!(" + condition + ")"
+	unwanted := f.logAtLeaf(spec)
+	return func(count int) {
+		f.t.Helper()
+		right, wrong := f.passesOf(wanted), f.passesOf(unwanted)
+		if len(right) != count || len(wrong) > 0 {
+			f.t.Errorf("%v picked %d requests, want %d, and %d others:\n%+v\n%+v", spec.Picks(), len(right), count, len(wrong), right, wrong)
+		}
 	}
 }
 
 // Each kind of server tests what a request has as it enters, and not what a service adds on the way.
 func checkDoors(f *fleet) {
-	byHeader, byQuery := f.logAtLeaf(api.BreakpointSpec{Header: "Cookie=user=ada"}), f.logAtLeaf(api.BreakpointSpec{Query: "the user=a&b c"})
-	byBaggage, byBoth := f.logAtLeaf(api.BreakpointSpec{Baggage: "user=a,b"}), f.logAtLeaf(api.BreakpointSpec{Baggage: "user=a,b", Header: "zone=north"})
-	byInner := f.logAtLeaf(api.BreakpointSpec{Header: "inner=yes"})
+	first := int(f.lastID.Load()) + 1 // every second request has the terms, and the ninth is gRPC's
+	hasTerms := fmt.Sprintf("id%%2 == %d", first%2)
+	checkHeader, checkBaggage := f.expect(api.BreakpointSpec{Header: "Cookie=user=ada"}, hasTerms), f.expect(api.BreakpointSpec{Baggage: "user=a,b"}, hasTerms)
+	checkQuery := f.expect(api.BreakpointSpec{Query: "the user=a&b c"}, fmt.Sprint(hasTerms, " && id < ", first+8))
+	checkBoth := f.expect(api.BreakpointSpec{Baggage: "user=a,b", Header: "zone=north"}, hasTerms)
+	checkInner := f.expect(api.BreakpointSpec{Header: "inner=yes"}, hasTerms)
 	headers := []string{"cookie", "theme=dark; user=ada", "baggage", "other=1, user = a%2Cb;property"}
 	var second http.Protocols
 	second.SetUnencryptedHTTP2(true)
-	var all, withQuery []int
 	addresses := f.addresses("door")
 	for _, door := range []string{"http", "h2", "fast", "fiber"} {
 		for _, sent := range [][]string{headers, {"zone", "north"}} {
-			id, request := f.request(f.t.Context(), "http:a", sent...)
+			_, request := f.request(f.t.Context(), "http:a", sent...)
 			if slices.Equal(sent, headers) {
 				request.URL.RawQuery += "&the+user=a%26b+c"
-				all, withQuery = append(all, id), append(withQuery, id)
 			}
 			transport := &http.Transport{Protocols: &second}
 			if request.URL.Path = "/"; door != "h2" {
@@ -91,15 +94,14 @@ func checkDoors(f *fleet) {
 	}
 	conn := rig.Must(grpc.NewClient(addresses["grpc"], grpc.WithTransportCredentials(insecure.NewCredentials())))
 	defer conn.Close()
-	all = append(all, int(f.lastID.Add(1)))
-	job := wrapperspb.String(fmt.Sprint(all[len(all)-1], "/grpc:a"))
+	job := wrapperspb.String(fmt.Sprint(f.lastID.Add(1), "/grpc:a"))
 	rig.Check(f.t, conn.Invoke(metadata.AppendToOutgoingContext(f.t.Context(), headers...), "/Relay/Do", job, job))
 
-	f.checkLogged("a cookie", byHeader, all...)
-	f.checkLogged("a query", byQuery, withQuery...)
-	f.checkLogged("baggage", byBaggage, all...)
-	f.checkLogged("two terms that no request has together", byBoth)
-	f.checkLogged("a header of inner calls", byInner)
+	checkHeader(5)
+	checkBaggage(5)
+	checkQuery(4)
+	checkBoth(0)
+	checkInner(0)
 	f.Admin.Refused("NAME=VALUE", "break", "relay", "main.leaf", "--header", "Customer: a=b")
 }
 
@@ -119,13 +121,13 @@ func checkCrowdedPicks(f *fleet) {
 		succeed()
 		rig.Until(f.t, "the other passes are counted", func() bool {
 			listed := rig.Ask[api.BreakpointList](f.Admin, "breakpoints").Breakpoints
-			return len(slices.DeleteFunc(listed, func(b api.Breakpoint) bool { return len(b.Faults) == 0 })) == test.picks-test.room
+			return len(slices.DeleteFunc(listed, func(b api.Breakpoint) bool { return !strings.Contains(fmt.Sprint(b.Faults), api.NoKnownOwner) })) == test.picks-test.room
 		})
 		hits := 0
 		for _, breakpoint := range breakpoints {
-			hits += len(f.hitsOf(breakpoint))
+			hits += len(f.passesOf(breakpoint))
 		}
-		if own := len(f.hitsOf(mine)); hits != test.room || (own == 1) != (test.tag != "") {
+		if own := len(f.passesOf(mine)); hits != test.room || (own == 1) != (test.tag != "") {
 			f.t.Errorf("%+v: the selectors have %d hits, and --mine has %d", test, hits, own)
 		}
 	}
@@ -134,22 +136,24 @@ func checkCrowdedPicks(f *fleet) {
 // Each customer's logpoint has just that customer's requests, while other selectors come and go.
 func checkPicksUnderLoad(f *fleet) {
 	const customers, each = 8, 12
-	var breakpoints [customers]int
-	var sent [customers][]int
-	churn := func(round int) int {
-		return f.logAtLeaf(api.BreakpointSpec{Header: api.Pairs(fmt.Sprint("customer=nobody-", round))})
+	var checks []func(int)
+	churn := func(round int) func(int) {
+		return f.expect(api.BreakpointSpec{Header: api.Pairs(fmt.Sprint("customer=nobody-", round))}, "id > 0")
 	}
-	passing := churn(0)
+	checkPassing := churn(0)
 	for c := range customers - 2 {
-		breakpoints[c] = f.logAtLeaf(api.BreakpointSpec{Header: api.Pairs(fmt.Sprint("customer=", c))})
+		checks = append(checks, f.expect(api.BreakpointSpec{Header: api.Pairs(fmt.Sprint("customer=", c))}, fmt.Sprintf("id%%%d == %d", customers, c)))
+	}
+	var requests [customers][]*http.Request
+	for i := range customers * each {
+		id, request := f.request(f.t.Context(), []string{"http:a,grpc:b", "request:a,franz:b", "fast:a,raft:a", "node:a,publish:b"}[(i+i/customers)%4])
+		request.Header.Set("Customer", strconv.Itoa(id%customers))
+		requests[id%customers] = append(requests[id%customers], request)
 	}
 	var clients sync.WaitGroup
-	for c := range customers {
+	for _, own := range requests {
 		clients.Go(func() {
-			for i := range each {
-				route := []string{"http:a,grpc:b", "request:a,franz:b", "fast:a,raft:a", "node:a,publish:b"}[(c+i)%4]
-				id, request := f.request(f.t.Context(), route, "Customer", strconv.Itoa(c))
-				sent[c] = append(sent[c], id)
+			for _, request := range own {
 				if err := do(request); err != nil {
 					f.t.Error(err)
 				}
@@ -157,11 +161,11 @@ func checkPicksUnderLoad(f *fleet) {
 		})
 	}
 	for round := range 10 {
-		f.checkLogged("nobody", passing)
-		passing = churn(round + 1)
+		checkPassing(0)
+		checkPassing = churn(round + 1)
 	}
 	clients.Wait()
-	for c := range customers - 2 {
-		f.checkLogged(c, breakpoints[c], sent[c]...)
+	for _, check := range checks {
+		check(each)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/token"
 )
 
 var limits = hitlog.Limits{Hits: 2_000_000, StackBytes: 1 << 30}
@@ -218,13 +219,13 @@ func (s *Store) page(ctx context.Context, request api.HitsRequest, owner string)
 	return list, err
 }
 
-// orderErrors sorts the hits that have errors by their times, among their own places.
+// orderErrors sorts the hits at errors by their times, among their own places.
 // One request fails in its deepest service first, but that host's hit may have come later than a caller's.
 func orderErrors(hits []api.Hit) {
-	failures := slices.DeleteFunc(slices.Clone(hits), func(hit api.Hit) bool { return hit.Error == "" })
+	failures := slices.DeleteFunc(slices.Clone(hits), func(hit api.Hit) bool { return hit.Function != token.ErrorFunction })
 	slices.SortStableFunc(failures, func(a, b api.Hit) int { return a.Time.Compare(b.Time) })
 	for i := range hits {
-		if hits[i].Error != "" {
+		if hits[i].Function == token.ErrorFunction {
 			hits[i], failures = failures[0], failures[1:]
 		}
 	}
