@@ -38,4 +38,5 @@ gRPC's messages are printed by reflection, with a limit. Their `String` methods 
 
 ## What it costs
 
-COSTS
+`go test ./internal/token/abi -run XXX -bench Picker`, on a shared AMD EPYC: 0.40 µs where a request enters, with ten headers, a query and baggage, and 250 selectors that use its names.
+Later services test nothing. A pass through an armed line still costs its trap, as [a false condition](../docs/performance.md#reading-and-stepping) does. `error` has no trap for a request that succeeds.

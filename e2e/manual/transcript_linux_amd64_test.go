@@ -36,7 +36,7 @@ var varying = regexp.MustCompile(strings.Join([]string{
 	`^ *\d+  shipping\.|^Frame \d+`,       // frames' numbers
 	`\b(ID|Order|Lane|Weight|Grams): \d+`, // of Fernhill's orders
 	`-(auto)?[0-9a-f][0-9a-f-]*\b`,        // the ends of processes' names
-	`\b\d+\.\ds\b`,                        // ages
+	`\b\d+\.\dm?s\b`,                      // ages, and calls' times
 	`\bh\d\b`,                             // hosts
 	`\d+ process(es)?`,                    // the autoscaler adds some
 	`\d\d:\d\d:\d\d\.\d+`,                 // times of day
