@@ -91,6 +91,7 @@ func (f *Freezer) renew() (pids []int) {
 // Thaw lets processes run again. It ignores those that are not frozen.
 func (f *Freezer) Thaw(pids ...int) {
 	if f.holder != nil {
+		defer f.holder.frozen.beginThaw(false)()
 		_ = f.holder.call("Thaw", nil, pids...) // see Lost
 		return
 	}
@@ -100,6 +101,7 @@ func (f *Freezer) Thaw(pids ...int) {
 // ThawAll thaws every frozen process but some.
 func (f *Freezer) ThawAll(except ...int) {
 	if f.holder != nil {
+		defer f.holder.frozen.beginThaw(true)()
 		_ = f.holder.call("ThawAll", nil, except...) // see Lost
 		return
 	}

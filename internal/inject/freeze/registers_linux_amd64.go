@@ -54,8 +54,7 @@ func (f *Freezer) Threads(pid int) (threads []Thread, err error) {
 // Since returns when a frozen process was last frozen.
 func (f *Freezer) Since(pid int) (since time.Time, err error) {
 	if f.holder != nil {
-		err = f.holder.call("Since", &since, pid)
-		return since, err
+		return f.holder.since(pid)
 	}
 	err = f.withFrozen(pid, func(p *process) error {
 		if since = p.since; p.thawing {

@@ -32,6 +32,7 @@ type remote struct {
 	lost      context.Context
 	serial    atomic.Uint64
 	inherited atomic.Bool // the holder came with a pause
+	frozen    sinceCache
 }
 
 // Open returns a Freezer whose stops are kept by a holder. That is the last agent's if it still
@@ -143,11 +144,24 @@ func (r *remote) freeze(ctx context.Context, pids []int) map[int]error {
 	return causes
 }
 
+func (r *remote) since(pid int) (time.Time, error) {
+	if r.lost.Err() != nil {
+		return time.Time{}, ErrNotFrozen
+	}
+	return r.frozen.get(pid, func() (since time.Time, err error) {
+		err = r.call("Since", &since, pid)
+		return since, err
+	})
+}
+
 // Lost is closed if the holder ends, and with it every stop. The other methods then have nothing to do, or fail.
 func (f *Freezer) Lost() <-chan struct{} { return f.holder.lost.Done() }
 
 // KeepPause says that all is frozen for a pause, which is to outlast the caller until ThawAll.
-func (f *Freezer) KeepPause() { _ = f.holder.call("KeepPause", nil) }
+func (f *Freezer) KeepPause() {
+	_ = f.holder.call("KeepPause", nil)
+	f.holder.frozen.beginPause()
+}
 
 // Leave is Close, but a pause lasts as it would if the caller were killed.
 func (f *Freezer) Leave() { _ = f.holder.client.Close() }
@@ -155,6 +169,7 @@ func (f *Freezer) Leave() { _ = f.holder.client.Close() }
 // EndInheritedPause thaws what was frozen for the last agent, and not again for this one.
 func (f *Freezer) EndInheritedPause() {
 	if f.holder.inherited.Swap(false) {
+		defer f.holder.frozen.beginThaw(true)()
 		_ = f.holder.call("EndPause", nil)
 	}
 }
