@@ -120,6 +120,8 @@ type Segment struct {
 	Frames []Frame    `json:"frames"`
 	Caller token.Link `json:"caller,omitzero"` // the call that it serves; zero at the root
 	Above  token.Link `json:"above,omitzero"`  // the call that the caller serves
+	// IsProven says that its goroutine is proven to work for the call that it serves.
+	IsProven bool `json:"is_proven,omitempty"`
 	// Forwarded says that something without hooks lies between it and its caller.
 	Forwarded bool `json:"forwarded,omitempty"`
 	// Via and Relay say how the call that it serves came.

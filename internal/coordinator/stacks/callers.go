@@ -60,7 +60,14 @@ func (c Scene) readStack(ctx context.Context, start hostapi.Start, known hostapi
 	}
 	var failures sync.Map // by link, of a snapshot's reader, which is no gap in the snapshot
 	w := &walk[api.Segment]{hosts: c.Hosts, read: func(link token.Link) (api.Segment, hostapi.Origin) {
+		segment, isKnown := c.knownCaller(link)
+		if isKnown {
+			return segment, hostapi.Origin{}
+		}
 		segment, err := readAt(hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link})
+		if err == nil && c.knownCallers != nil {
+			c.knownCallers.Store(link, segment)
+		}
 		if err != nil {
 			if segment, err = c.gapFor(ctx, link, err); err != nil {
 				failures.Store(link, err)
@@ -80,7 +87,8 @@ func (c Scene) readStack(ctx context.Context, start hostapi.Start, known hostapi
 	if err != nil {
 		return nil, err
 	}
-	if c.Kept == nil && first.Caller != known.Caller {
+	_, isKnown := c.knownCaller(first.Caller)
+	if c.Kept == nil && first.Caller != known.Caller && !isKnown {
 		go w.scout(ctx, hostapi.Origin{Caller: first.Caller, Above: first.Above})
 	}
 	var failure atomic.Pointer[error] // of a caller that is on the stack
@@ -95,4 +103,13 @@ func (c Scene) readStack(ctx context.Context, start hostapi.Start, known hostapi
 		return nil, *err
 	}
 	return frames, c.checkStill()
+}
+
+func (c Scene) knownCaller(link token.Link) (api.Segment, bool) {
+	if c.knownCallers == nil || c.Hosts.Find(uint64(link.Incarnation)).Link == nil {
+		return api.Segment{}, false
+	}
+	found, _ := c.knownCallers.Load(link)
+	segment, isKnown := found.(api.Segment)
+	return segment, isKnown
 }

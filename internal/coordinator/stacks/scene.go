@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
@@ -45,6 +46,8 @@ type Scene struct {
 	early  *backlog.Readable // if the snapshot is not stored yet
 	// standstill is the floor's, from before anything in the paused fleet was looked up.
 	standstill uint64
+	// knownCallers, if it is not nil, has the api.Segment of those that need no reading, by link, and gets the others.
+	knownCallers *sync.Map
 }
 
 func (c *Service) liveScene() Scene { return Scene{Service: c, standstill: c.Floor.Standstill()} }

@@ -2,29 +2,69 @@ package stacks
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/token"
 )
 
 // A Stop is a hit whose thread is parked until its pause ends.
 type Stop struct {
 	api.Hit
 	At       hostapi.Start
+	Step     uint64        // whose end it is, or zero
 	seen     atomic.Bool   // someone has read its stack, which may be before the last host has stopped
 	Recorded chan struct{} // closed once its stack has been read for the first time
 	// frames is its stack with variables. It is nil, or empty, if that must be read again.
 	frames atomic.Pointer[[]api.Frame]
+	// callers has the api.Segment of each that has been read, with variables, by link. It is replaced if they must be read again.
+	callers atomic.Pointer[sync.Map]
+	reading singleflight.Group
 }
 
 func NewStoppedHit(hit api.Hit, at hostapi.Start) *Stop {
-	return &Stop{Hit: hit, At: at, Recorded: make(chan struct{})}
+	s := &Stop{Hit: hit, At: at, Recorded: make(chan struct{})}
+	s.callers.Store(new(sync.Map))
+	return s
+}
+
+// ProvenAbove returns the call that the caller at a link is proven to work for. It is zero if there is none, or that caller has not been read.
+func (s *Stop) ProvenAbove(link token.Link) token.Link {
+	found, _ := s.callers.Load().Load(link)
+	segment, _ := found.(api.Segment)
+	if !segment.IsProven {
+		return token.Link{}
+	}
+	return segment.Caller
+}
+
+// KeepCallersOf takes over those of the stop from which a step led here with no other process running.
+func (s *Stop) KeepCallersOf(earlier *Stop) {
+	kept := s.callers.Load()
+	if s.frames.Load() != nil { // it has been read, or changed, already
+		return
+	}
+	for link, segment := range earlier.callers.Load().Range {
+		if uint64(link.(token.Link).Incarnation) != earlier.At.Incarnation {
+			kept.Store(link, segment)
+		}
+	}
+}
+
+// ReadStepEnd reads the stack of a step's end, so that it is ready when asked for.
+func (c *Service) ReadStepEnd(hit *Stop) {
+	_, _ = c.liveFrames(c.Ctx, hit) // whoever asks for it gets any error
 }
 
 func (s *Stop) describe() *api.Hit {
@@ -48,6 +88,7 @@ func (c *Service) ReadAhead(hit *Stop, origin hostapi.Origin) {
 // readStop reads a parked hit's stack, and keeps it until something changes.
 func (c *Service) readStop(ctx context.Context, hit *Stop, origin hostapi.Origin) ([]api.Frame, error) {
 	kept, in := hit.frames.Load(), c.liveScene()
+	in.knownCallers = hit.callers.Load()
 	if c.parked(hit.ID) != hit {
 		return nil, errMovedOn
 	}
@@ -60,18 +101,45 @@ func (c *Service) readStop(ctx context.Context, hit *Stop, origin hostapi.Origin
 
 // liveFrames returns a parked hit's stack with its variables.
 func (c *Service) liveFrames(ctx context.Context, hit *Stop) ([]api.Frame, error) {
-	if kept := hit.frames.Load(); kept != nil && len(*kept) > 0 && c.allLive(*kept) {
+	kept := hit.frames.Load()
+	if kept != nil && len(*kept) > 0 && c.allLive(*kept) {
 		return *kept, nil
 	}
-	return c.readStop(ctx, hit, hostapi.Origin{})
+	// Calls share a reading only if nothing has changed between them.
+	reading := hit.reading.DoChan(fmt.Sprintf("%p %d", kept, c.Floor.Standstill()), func() (any, error) {
+		defer runtime.KeepAlive(kept)
+		return c.readStop(c.Ctx, hit, hostapi.Origin{})
+	})
+	select {
+	case read := <-reading:
+		return read.Val.([]api.Frame), read.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // ForgetStacks makes this pause's stacks be read again, even those that are being read now.
 func (c *Service) ForgetStacks() {
 	_, all := c.parkedHits()
 	for _, hit := range all {
-		hit.frames.Store(new([]api.Frame))
+		hit.forget()
 	}
+}
+
+// ForgetQueuedStacks is ForgetStacks after a step, in which the processes of other hits may have run.
+func (c *Service) ForgetQueuedStacks() {
+	_, all := c.parkedHits()
+	for _, hit := range all {
+		if hit.Kind != api.HitStep {
+			hit.forget()
+		}
+	}
+}
+
+func (s *Stop) forget() {
+	s.frames.Store(new([]api.Frame)) // so that KeepCallersOf adds nothing to the new map
+	s.callers.Store(new(sync.Map))
+	s.frames.Store(new([]api.Frame)) // so that no reading from the old one is kept
 }
 
 func isUnreachable(frame api.Frame) bool {

@@ -55,12 +55,13 @@ func (c *Service) Step(ctx context.Context, request api.StepRequest) (api.FleetS
 	}
 	who := access.CallerOf(ctx)
 	begin := floor.BeginStep{Holder: who.Holder(), Admin: who.Role.Includes(api.RoleAdmin), Course: course}
+	pause := c.Clock.Status().Pause
 	begun, err := c.Floor.Ask(begin, func() error { return c.Tickets.CheckRevoked(ctx) })
 	if err != nil {
 		return api.FleetState{}, err
 	}
 	ended := c.Floor.AwaitStep(ctx, begun.Step)
-	c.Stacks.ForgetStacks() // before the user can ask for one
+	c.Stacks.ForgetQueuedStacks() // before the user can ask for one
 	switch {
 	case ended.Refusal != nil:
 		return api.FleetState{}, ended.Refusal
@@ -73,6 +74,7 @@ func (c *Service) Step(ctx context.Context, request api.StepRequest) (api.FleetS
 	case !c.Floor.AwaitStop(ctx, ended.Pause):
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped after the step; see `lull status`")
 	}
+	c.prepareNext(begun.Step, ended.Pause == pause)
 	state := c.Floor.State()
 	if note := c.passedOver(ctx, begun.Step); note != "" && state.Hit != nil {
 		hit := *state.Hit
@@ -147,7 +149,7 @@ func (c *Service) warnOfStep(s *floor.Step, patience time.Duration) {
 
 // endStep clears a step's traps. A host that does not hear drops them at the step's limit.
 func (c *Service) endStep(s *floor.Step) {
-	c.Stacks.ForgetStacks() // the queued hits' process may have run
+	c.Stacks.ForgetQueuedStacks()
 	own, frozen := c.Hosts.Find(s.From.At.Incarnation).Link, sync.WaitGroup{}
 	for link := range s.Hosts.Range {
 		end := func() { _, _ = hosts.Ask(c.Ctx, hostapi.EndStep, hosts.Resident{Link: link.(*hosts.Link)}, s.StepID) }
@@ -205,7 +207,8 @@ func (c *Service) arrive(s *floor.Step, id uint64, at hostapi.Announcement) uint
 		at.Hit.Breakpoint, at.Hit.Owner = s.From.Breakpoint, s.From.Owner
 	}
 	hit := stacks.NewStoppedHit(at.Hit.Hit, at.At)
-	close(hit.Recorded) // its stack is read when someone asks, and is not kept
+	hit.Step = id
+	close(hit.Recorded) // its stack is not stored
 	return c.Floor.Tell(floor.Arrive{Step: id, Hit: hit.ForFloor(floor.Holder{})}).Pause
 }
 

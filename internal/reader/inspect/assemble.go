@@ -81,7 +81,7 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 		frames[0].Logged = chain.Logged
 	}
 	return api.Segment{
-		Frames: frames, Caller: chain.Token.Caller, Above: chain.Token.Above,
+		Frames: frames, Caller: chain.Token.Caller, Above: chain.Token.Above, IsProven: chain.Inbound != 0 && !chain.Unproven,
 		Forwarded: chain.Token.Forwarded, Via: chain.Token.Via, Relay: chain.Relay, Span: chain.Span,
 	}, nil
 }
