@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -14,6 +15,7 @@ import (
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/coordinator/stacks"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/token"
 )
@@ -72,8 +74,21 @@ func (c *Service) follow(s *floor.Step, from hostapi.Followed) {
 		return found
 	}
 	calls, seen := from.Calls, map[token.Link]bool{}
+	callers := map[token.Link]func() hostapi.Followed{}
+	followUp := func(up token.Link) func() hostapi.Followed {
+		if callers[up] == nil {
+			callers[up] = sync.OnceValue(func() hostapi.Followed {
+				return ask(c.Hosts.Find(uint64(up.Incarnation)), hostapi.FollowRequest{Up: up})
+			})
+		}
+		return callers[up]
+	}
+	// The callers that the stop's stack has proven are all asked at once.
+	for up := from.Above; !up.IsZero() && callers[up] == nil; up = s.From.Reading.(*stacks.Stop).ProvenAbove(up) {
+		go followUp(up)()
+	}
 	for up, callee := from.Above, s.From.At.Incarnation; !up.IsZero() && !seen[up]; {
-		found := ask(c.Hosts.Find(uint64(up.Incarnation)), hostapi.FollowRequest{Up: up})
+		found := followUp(up)()
 		if found.Shared {
 			ask(c.Hosts.Find(callee), hostapi.FollowRequest{Shared: up})
 		}

@@ -8,6 +8,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/token"
 )
@@ -20,10 +21,15 @@ func (c *Service) passedOver(ctx context.Context, s *floor.Step) string {
 	ctx, cancel := context.WithTimeout(ctx, hosts.EndPatience)
 	defer cancel()
 	var servers []string
-	for key := range s.Marking.Range {
-		incarnation := key.(uint64)
+	var marking []uint64
+	for incarnation := range s.Marking.Range {
+		marking = append(marking, incarnation.(uint64))
+	}
+	for _, calls := range reach.Each(marking, func(incarnation uint64) []token.MarkedCall {
 		request := hostapi.MarkedRequest{Incarnation: incarnation, Step: s.Step}
 		calls, _ := hosts.Ask(ctx, hostapi.MarkedCalls, c.Hosts.Find(incarnation), request) // the step has its result all the same
+		return calls
+	}) {
 		for _, call := range calls {
 			via, entered := s.Entered.Load(call.Link)
 			if via == token.ViaState || !entered && call.Ended {

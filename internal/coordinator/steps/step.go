@@ -62,12 +62,16 @@ func (c *Service) Step(ctx context.Context, request api.StepRequest) (api.FleetS
 	}
 	ended := c.Floor.AwaitStep(ctx, begun.Step)
 	c.Stacks.ForgetQueuedStacks() // before the user can ask for one
+	passedOver := sync.OnceValue(func() string { return c.passedOver(ctx, begun.Step) })
+	if ended.Failure == "" {
+		go passedOver() // while the hosts stop
+	}
 	switch {
 	case ended.Refusal != nil:
 		return api.FleetState{}, ended.Refusal
 	case ended.Failure != "":
 		c.Floor.AwaitStop(c.Ctx, c.Clock.Status().Pause)
-		if note := c.passedOver(ctx, begun.Step); note != "" {
+		if note := passedOver(); note != "" {
 			ended.Failure += "; " + note
 		}
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the step did not finish: %s", ended.Failure)
@@ -76,7 +80,7 @@ func (c *Service) Step(ctx context.Context, request api.StepRequest) (api.FleetS
 	}
 	c.prepareNext(begun.Step, ended.Pause == pause)
 	state := c.Floor.State()
-	if note := c.passedOver(ctx, begun.Step); note != "" && state.Hit != nil {
+	if note := passedOver(); note != "" && state.Hit != nil {
 		hit := *state.Hit
 		hit.Note, state.Hit = strings.TrimPrefix(hit.Note+"; "+note, "; "), &hit
 	}
@@ -99,8 +103,10 @@ func (c *Service) Run(s *floor.Step) {
 	case err != nil:
 		c.Floor.Tell(floor.CancelStep{Step: s.Step, Why: err})
 	case reply.NeedsFleet:
+		var warning sync.WaitGroup
+		warning.Go(func() { c.warnOfStep(s, warningPatience) })
 		c.follow(s, reply.Followed)
-		c.warnOfStep(s, warningPatience)
+		warning.Wait()
 		c.Stacks.Fresh.Await(s.Ctx)
 		c.Floor.Tell(floor.RunForStep{Step: s.Step})
 		c.watchStep(s)
