@@ -116,6 +116,9 @@ func (a *hitService) withOutcome(record hostapi.HitRecord, method rpc.Method[str
 // It reports whether another attempt could do no better.
 func (a *hitService) recordStop(p *visit) (whole bool) {
 	purpose := hostapi.Purpose{Breakpoint: int(p.Breakpoint), Size: max(stopSize, p.intent.CaptureSize), Stop: p.record.ID}
+	if p.Member.Local != nil {
+		a.arming.AwaitRoots(p.Member)
+	}
 	m, err := p.Member.CopyHit(p.Hit, copier.Options{Size: purpose.Size, Frozen: a.pauses.StopsSoon(p.Member)})
 	if err != nil {
 		return true

@@ -34,6 +34,9 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 			reply.Wait = a.governor.Serve(governor.Key{Breakpoint: request.Breakpoint, Revision: intent.Revision, Owner: intent.Owner}, m.PID)
 		}
 		frozen := request.Stop != "" && a.pauses.StopsSoon(m)
+		if frozen {
+			a.arming.AwaitRoots(m)
+		}
 		switch copied, err := p.Link(request.Link, copier.Options{Size: request.Size, Frozen: frozen}); {
 		case proc.IsDumpingCore(m.PID):
 			return reply, trap.ErrExited

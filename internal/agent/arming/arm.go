@@ -71,7 +71,10 @@ func New(config Config) *Armer { return &Armer{config: config} }
 // ArmAll brings every member's breakpoints in line with the orders.
 func (a *Armer) ArmAll() {
 	if len(a.config.Orders.Get().Intents.ByID) > 0 {
-		defer a.PrepareImages(a.config.Members.Living()...)()
+		awaitRoots := a.PrepareImages(a.config.Members.Living()...)
+		if a.copiesRunningMembers() {
+			defer awaitRoots()
+		}
 	}
 	var arming sync.WaitGroup
 	for _, m := range a.config.Members.Living() {

@@ -9,7 +9,7 @@ import (
 	"lull.example/lull/internal/hostapi"
 )
 
-// rootsPatience is how long setting a breakpoint waits for the roots of its possible callers.
+// rootsPatience is how long setting a breakpoint waits for the roots of its possible callers, and a stop for those of its stack.
 const rootsPatience = 200 * time.Millisecond
 
 // PrepareImages readies members for the first hit, since any of them may turn up in its stack.
@@ -25,6 +25,27 @@ func (a *Armer) PrepareImages(members ...*members.Member) (await func()) {
 		}
 	}()
 	return func() { <-ctx.Done() }
+}
+
+// copiesRunningMembers reports whether some breakpoint needs images that cannot wait for their roots. A plain stop's can, since the fleet is paused.
+func (a *Armer) copiesRunningMembers() bool {
+	for _, intent := range a.config.Orders.Get().Intents.ByID {
+		if !intent.Stops() || intent.Condition != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// AwaitRoots waits a little for the roots of a member that is about to be copied in a pause.
+func (a *Armer) AwaitRoots(m *members.Member) {
+	p, err := m.Copier()
+	if err != nil || p.HasRoots() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(a.config.Ctx, rootsPatience)
+	defer cancel()
+	a.fetchRoots(ctx, m)
 }
 
 // ownRootsLimit is how long it waits for those of a member that captures, should the reader that has just planned for it hang.
