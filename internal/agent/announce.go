@@ -19,8 +19,6 @@ import (
 const (
 	// snapshotPatience is how long a hit waits for a coordinator that is away to tell of its snapshot, before it is listed all the same.
 	snapshotPatience = 2 * time.Minute
-	// stopSize is the size of each image of a stop, for which the cores are idle.
-	stopSize = 3 * image.DefaultSize / 2
 	// recordAgain is the time between attempts at a stop's stack, while some caller's host does not answer.
 	recordAgain = 500 * time.Millisecond
 )
@@ -115,7 +113,7 @@ func (a *hitService) withOutcome(record hostapi.HitRecord, method rpc.Method[str
 // recordStop gives a stop the images of its stack, so that it can be read after its pause.
 // It reports whether another attempt could do no better.
 func (a *hitService) recordStop(p *visit) (whole bool) {
-	purpose := hostapi.Purpose{Breakpoint: int(p.Breakpoint), Size: max(stopSize, p.intent.CaptureSize), Stop: p.record.ID}
+	purpose := hostapi.Purpose{Breakpoint: int(p.Breakpoint), Size: max(image.StopSize, p.intent.CaptureSize), Stop: p.record.ID}
 	if p.Member.Local != nil {
 		a.arming.AwaitRoots(p.Member)
 	}

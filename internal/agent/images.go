@@ -25,10 +25,6 @@ func (a *host) partOf(m *members.Member, copied *image.Image) image.Part {
 
 func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) (hostapi.Copied, error) {
 	return members.Read(&a.members, uint64(request.Link.Incarnation), func(m *members.Member) (reply hostapi.Copied, _ error) {
-		p, err := m.Copier()
-		if err != nil {
-			return reply, err
-		}
 		if request.Stop == "" {
 			intent, _ := a.orders.Intent(request.Breakpoint)
 			reply.Wait = a.governor.Serve(governor.Key{Breakpoint: request.Breakpoint, Revision: intent.Revision, Owner: intent.Owner}, m.PID)
@@ -37,7 +33,7 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 		if frozen {
 			a.arming.AwaitRoots(m)
 		}
-		switch copied, err := p.Link(request.Link, copier.Options{Size: request.Size, Frozen: frozen}); {
+		switch copied, err := m.CopyCaller(request.Link, copier.Options{Size: request.Size, Frozen: frozen}); {
 		case proc.IsDumpingCore(m.PID):
 			return reply, trap.ErrExited
 		case err == nil:

@@ -14,6 +14,7 @@ import (
 // Sizes of what one process's image may hold besides its stacks.
 const (
 	DefaultSize = 64 << 10
+	StopSize    = 3 * DefaultSize / 2 // the cores are idle then
 	MinSize     = 1 << 10
 	MaxSize     = 8 << 20
 )

@@ -57,9 +57,8 @@ func (m *Member) stacksAhead(from io.ReaderAt, request hostapi.LookRequest, view
 		}
 	}
 	if reached != nil {
-		for _, r := range reached.Memory.Ranges {
-			_ = memory.Add(target.Range{Addr: r.Addr, Size: r.Size}) // the reader meets any error
-		}
+		p, _ := m.Copier() // it has just made that image
+		memory.AddAtOnce(reached.Memory.Ranges, p.ReadBlocks)
 	} else {
 		memory.Follow(stacks, min(request.Follow, MaxFollow))
 	}
@@ -70,12 +69,12 @@ func (m *Member) stacksAhead(from io.ReaderAt, request hostapi.LookRequest, view
 func (m *Member) reach(request hostapi.LookRequest, view hostapi.View) (reached *image.Image) {
 	// Each object brings its whole block.
 	options := copier.Options{Size: min(request.Follow, MaxFollow) / 4, Frozen: true}
-	switch p, err := m.Copier(); {
-	case err != nil || options.Size < image.MinSize:
+	switch {
+	case options.Size < image.MinSize:
 	case view.Hit != nil:
 		reached, _ = m.CopyHit(view.Hit.Hit, options)
 	case !request.Link.IsZero():
-		reached, _ = p.Link(request.Link, options)
+		reached, _ = m.CopyCaller(request.Link, copier.Options{Size: image.StopSize, Frozen: true})
 	}
 	return reached
 }

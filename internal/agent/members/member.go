@@ -55,6 +55,8 @@ type Member struct {
 	replaced   map[int]Site // the last that each had before, for hits that are read late
 	until      until
 	stepped    stepEnd
+
+	frozenCopy atomic.Pointer[frozenCopy]
 }
 
 // Table lists the host's processes. One that has exited stays until its last hit is safe.

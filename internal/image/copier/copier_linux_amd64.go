@@ -86,8 +86,9 @@ type copying struct {
 	g       *goruntime.G
 	records *token.Process // nil in a plain build
 
-	size int
-	room [tiers]int
+	isStill bool // the process is frozen, and data is read from it
+	size    int
+	room    [tiers]int
 
 	// limit is for the walk. The checks and the evidence that follow it have budgets of their own, so that a walk which has run out still gives an image.
 	limit, callLimit budget.Budget

@@ -84,7 +84,11 @@ func (c *copying) needsRecords(s *stack, begun uint32) bool {
 
 // keepNow puts a range in the image as it is now, and returns it, or nil if it cannot be read.
 func (c *copying) keepNow(addr, size uint64) []byte {
-	if !c.data.refresh(image.Range{Addr: addr, Size: size}, c.now()) {
+	if c.isStill { // most of these share their blocks
+		if uint64(len(c.data.view(addr, size))) < size {
+			return nil
+		}
+	} else if !c.data.refresh(image.Range{Addr: addr, Size: size}, c.now()) {
 		return nil
 	}
 	return c.keep(addr, size)

@@ -73,6 +73,7 @@ func (c *copying) finish(m *image.Image, options Options, readAgain bool, stays 
 	identity := c.mem.IdentityNow()
 	m.Clock = identity.Clock
 	m.Build, m.Entry, m.Plugins, m.Running = string(identity.Build), identity.Entry, identity.Plugins, !options.Frozen
+	c.isStill = options.Frozen && readAgain
 	return m, c.assemble(m)
 }
 
