@@ -72,7 +72,18 @@ type BeginStepRequest struct {
 	At Start `json:"at"`
 	// GivesWay says that the step must not begin if its thread is also parked for a user's stop.
 	GivesWay bool `json:"gives_way,omitempty"`
+	// Ready, if it is set, spares the agent a question, unless the process has changed since it was planned.
+	Ready *ReadyLeg `json:"ready,omitempty"`
 }
+
+// A ReadyLeg is the first of a step, planned before the step began. It is good for ReadyLife.
+type ReadyLeg struct {
+	Leg  string  `json:"leg"`
+	Plan LegPlan `json:"plan"`
+}
+
+// ReadyLife is how long before its step a leg may be planned.
+const ReadyLife = 2 * time.Minute
 
 // A FollowRequest has one of its three fields.
 type FollowRequest struct {
@@ -153,7 +164,7 @@ const (
 	Review                   // a leg whose plan asks for that, and that has had no hit for a while; the answer is Going
 )
 
-// A LegRequest is one move of a leg. The reader keeps the leg until StepLimit has passed.
+// A LegRequest is one move of a leg. The reader keeps the leg until ReadyLife and StepLimit have passed.
 type LegRequest struct {
 	Leg  string  `json:"leg"`
 	Move LegMove `json:"move"`
@@ -188,6 +199,8 @@ const (
 type LegPlan struct {
 	Progress Progress     `json:"progress,omitempty"`
 	Places   []trap.Place `json:"places,omitempty"`
+	// Moment is that of the process as it was read.
+	Moment uint64 `json:"moment,omitempty"`
 	// Link is the remote call that the leg has come in by, or is leaving by, or the one above a caller with no code of its own.
 	Link token.Link `json:"link,omitzero"`
 	// Mark, if it is not zero, is the goroutine whose remote calls the step follows. With Heirs, so it does those of any that this starts.

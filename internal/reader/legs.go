@@ -34,8 +34,9 @@ func (r *reader) planLeg(ctx context.Context, about readerapi.About[hostapi.LegR
 		if next == nil {
 			r.legs.Delete(request.Leg)
 		} else if _, known := r.legs.Swap(request.Leg, next); !known {
-			time.AfterFunc(hostapi.StepLimit, func() { r.legs.Delete(request.Leg) })
+			time.AfterFunc(hostapi.ReadyLife+hostapi.StepLimit, func() { r.legs.Delete(request.Leg) })
 		}
+		plan.Moment = view.Moment
 		return plan, err
 	})
 }

@@ -134,7 +134,8 @@ func (r *Runner) Begin(ctx context.Context, request hostapi.BeginStepRequest) (h
 		var l *legTraps
 		var plan hostapi.LegPlan
 		err = r.frozen(c, m, func(ctx context.Context) (err error) {
-			if l, plan, err = r.startLeg(ctx, c, m, hostapi.LegRequest{Move: hostapi.FromHit, Start: request.At, Kind: request.Kind}, true); err == nil && request.Follows() {
+			l, plan, err = r.startFirstLeg(ctx, c, m, request)
+			if err == nil && request.Follows() {
 				err = r.followFrom(ctx, c, request.Course, m, plan, &begun.Followed)
 			}
 			return err
@@ -246,15 +247,29 @@ func (r *Runner) ask(ctx context.Context, m *members.Member, request hostapi.Leg
 	return plan, cmp.Or(context.Cause(ctx), err)
 }
 
+func (r *Runner) startFirstLeg(ctx context.Context, c *course, m *members.Member, request hostapi.BeginStepRequest) (*legTraps, hostapi.LegPlan, error) {
+	if request.Ready != nil && ctx.Err() == nil && m.Local.IsAsAt(request.Ready.Plan.Moment) {
+		return r.armLeg(c, m, request.Ready.Leg, request.Ready.Plan, true)
+	}
+	return r.startLeg(ctx, c, m, hostapi.LegRequest{Move: hostapi.FromHit, Start: request.At, Kind: request.Kind}, true)
+}
+
 // startLeg has a leg planned, and arms it. There is none for a caller with no code of its own, or a step that need not move.
 // If the leg is vital, the step fails with its process.
 func (r *Runner) startLeg(ctx context.Context, c *course, m *members.Member, move hostapi.LegRequest, vital bool) (*legTraps, hostapi.LegPlan, error) {
 	move.Leg = rand.Text()
 	plan, err := r.ask(ctx, m, move)
-	if err != nil || plan.Progress != hostapi.Going {
+	if err != nil {
 		return nil, plan, err
 	}
-	l := newLegTraps(c, m, move.Leg)
+	return r.armLeg(c, m, move.Leg, plan, vital)
+}
+
+func (r *Runner) armLeg(c *course, m *members.Member, name string, plan hostapi.LegPlan, vital bool) (_ *legTraps, _ hostapi.LegPlan, err error) {
+	if plan.Progress != hostapi.Going {
+		return nil, plan, nil
+	}
+	l := newLegTraps(c, m, name)
 	r.do(func(machine *Machine) {
 		if l.id, err = machine.AddLeg(c.step, m.PID, vital, plan.Review, time.Now()); err != nil {
 			return

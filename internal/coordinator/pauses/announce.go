@@ -45,7 +45,10 @@ func (c *Service) stopFor(host string, intent hostapi.Intent, request hostapi.An
 			return
 		}
 		c.Stacks.ExpectStack(host, request.Hit)
-		go c.Stacks.ReadAhead(hit, request.Origin)
+		go func() {
+			c.Stacks.ReadAhead(hit, request.Origin)
+			c.Steps.PlanAhead(hit, api.StepOver)
+		}()
 	})
 	if errors.Is(err, floor.ErrStopsOff) {
 		return 0, errors.New("stops were off: " + c.Clock.StopsOff(c.Clock.Status()))

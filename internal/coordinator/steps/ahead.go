@@ -1,9 +1,20 @@
 package steps
 
 import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/stacks"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
 )
 
 // prepareNext starts on what a user will want after a step. If that ran its process alone, the callers are as they were.
@@ -19,5 +30,83 @@ func (c *Service) prepareNext(s *floor.Step, ranAlone bool) {
 	if ranAlone {
 		stop.KeepCallersOf(s.From.Reading.(*stacks.Stop))
 	}
-	go c.Stacks.ReadStepEnd(stop)
+	go func() {
+		c.Stacks.ReadStepEnd(stop)
+		c.PlanAhead(stop, api.StepOver, s.Kind)
+	}()
+}
+
+// planPatience is how long a step waits for its first leg's plan. After that its agent asks, under its own limit and with its own errors.
+const planPatience = 250 * time.Millisecond
+
+// A firstLeg is a plan that is on its way. The rest is set once done is closed.
+type firstLeg struct {
+	done    chan struct{}
+	asked   time.Time
+	readers []api.Reader      // one of which keeps the leg
+	ready   *hostapi.ReadyLeg // nil if it could not be planned
+}
+
+// firstLegs are those of the steps from one hit.
+type firstLegs struct {
+	mu     sync.Mutex
+	hit    string
+	byKind map[api.StepKind]*firstLeg
+}
+
+// PlanAhead plans some kinds of step from a stop, while its user reads it. It does nothing unless that stop is on show.
+func (c *Service) PlanAhead(stop *stacks.Stop, kinds ...api.StepKind) {
+	shown, _ := c.Floor.Hits()
+	if shown == nil || shown.ID != stop.ID || c.Floor.Stepping() != nil {
+		return
+	}
+	byKind := map[api.StepKind]*firstLeg{}
+	for _, kind := range slices.Compact(kinds) {
+		byKind[kind] = c.planFirstLeg(stop.At, kind)
+	}
+	c.ahead.mu.Lock()
+	defer c.ahead.mu.Unlock()
+	c.ahead.hit, c.ahead.byKind = stop.ID, byKind
+}
+
+func (c *Service) planFirstLeg(at hostapi.Start, kind api.StepKind) *firstLeg {
+	leg := &firstLeg{done: make(chan struct{}), asked: time.Now(), readers: c.Reach.Readers.List()}
+	go func() {
+		defer close(leg.done)
+		move := hostapi.LegRequest{Leg: rand.Text(), Move: hostapi.FromHit, Start: at, Kind: kind}
+		plan, err := reach.Read(c.Ctx, c.Reach, readerapi.PlanLeg, c.Hosts.Find(at.Incarnation), move)
+		if err == nil {
+			leg.ready = &hostapi.ReadyLeg{Leg: move.Leg, Plan: plan}
+		}
+	}()
+	return leg
+}
+
+// take returns nil unless that step has been planned ahead. A plan serves once, since its reader changes the leg as it goes.
+func (f *firstLegs) take(hit string, kind api.StepKind) *firstLeg {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.hit != hit {
+		return nil
+	}
+	defer delete(f.byKind, kind)
+	return f.byKind[kind]
+}
+
+// readyLeg returns the first of a step, or nil. The step's process may run as soon as it has that.
+func (c *Service) readyLeg(s *floor.Step) *hostapi.ReadyLeg {
+	if s.IsRecorded() { // its process may be frozen only once the step has begun
+		return nil
+	}
+	leg := c.ahead.take(s.From.ID, s.Kind)
+	if leg == nil || time.Since(leg.asked) > hostapi.ReadyLife || !slices.Equal(leg.readers, c.Reach.Readers.List()) {
+		leg = c.planFirstLeg(s.From.At, s.Kind)
+	}
+	ctx, cancel := context.WithTimeout(s.Ctx, planPatience)
+	defer cancel()
+	err := cmp.Or(notify.Await(ctx, leg.done), c.Floor.AwaitCopies(ctx))
+	if err != nil {
+		return nil
+	}
+	return leg.ready
 }

@@ -34,7 +34,7 @@ const (
 	maxProxies = 16
 )
 
-// A Service keeps no state: each step has its own, in a floor.Step.
+// A Service keeps only the plans that it has made ahead. Each step has its own state, in a floor.Step.
 type Service struct {
 	Ctx         context.Context // ends at shutdown
 	Orders      *intents.Book
@@ -45,6 +45,8 @@ type Service struct {
 	Reach       *reach.Service
 	Stacks      *stacks.Service
 	Breakpoints *breakpoints.Service
+
+	ahead firstLegs
 }
 
 // Step moves the current hit's request to its next stop.
@@ -95,6 +97,7 @@ func (c *Service) Run(s *floor.Step) {
 	process := c.Hosts.Find(s.From.At.Incarnation)
 	s.Marking.Store(process.Incarnation, true)
 	begin := hostapi.BeginStepRequest{Course: s.Course, At: s.From.At, GivesWay: s.IsRecorded()} // or a record would take a stop's thread away, unseen
+	begin.Ready = c.readyLeg(s)
 	reply, link, err := askAcrossRestart(c.Hosts, s, hostapi.BeginStep, process, begin)
 	c.depend(s, link)
 	switch {
