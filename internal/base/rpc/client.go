@@ -95,7 +95,9 @@ type unsentError struct{ error }
 func (e unsentError) Unwrap() error { return e.error }
 
 func (l *line) call(ctx context.Context, message []byte, path string, reply any) error {
-	answer, err := l.exchange(ctx, message)
+	buffer := newMessageBuffer()
+	defer reuse(buffer)
+	answer, err := l.exchange(ctx, message, buffer)
 	if errors.As(err, new(unsentError)) && ctx.Err() == nil {
 		return unsentError{l.unreachable(ctx, err)}
 	}

@@ -67,7 +67,7 @@ func (in *inbound) begin(f frame) {
 		return
 	}
 	ctx, cancel := context.WithCancel(in.wire.ctx)
-	call, body := servedCall{cancel: cancel}, io.Reader(bytes.NewReader(start))
+	call, body := servedCall{cancel: cancel}, io.Reader(bytes.NewReader(bytes.Clone(start)))
 	if f.flags&lastPart == 0 {
 		rest, writer := io.Pipe()
 		call.rest, body = writer, io.MultiReader(body, rest)
@@ -105,16 +105,17 @@ func (in *inbound) answer(request *http.Request) (answer *response) {
 
 func (in *inbound) reply(call uint32, answer *response) {
 	in.wire.send(in.wire.ctx, call, answer.Bytes())
+	reuse(answer.Buffer)
 }
 
 // A response is an http.ResponseWriter that makes a reply.
 type response struct {
-	bytes.Buffer
+	*bytes.Buffer
 	header http.Header
 }
 
 func newResponse() *response {
-	r := &response{header: http.Header{}}
+	r := &response{Buffer: newMessageBuffer(), header: http.Header{}}
 	r.WriteHeader(http.StatusOK)
 	return r
 }

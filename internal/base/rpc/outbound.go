@@ -1,12 +1,12 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"math"
 	"net"
-	"slices"
 	"sync"
 	"time"
 )
@@ -38,13 +38,13 @@ type outbound struct {
 }
 
 type pendingCall struct {
-	parts [][]byte
-	done  chan struct{} // closed once parts is the whole reply
+	reply *bytes.Buffer
+	done  chan struct{} // closed once the reply is whole
 }
 
-// exchange sends a request, and returns its reply.
-func (l *line) exchange(ctx context.Context, request []byte) ([]byte, error) {
-	call := &pendingCall{done: make(chan struct{})}
+// exchange sends a request, and returns its reply, which lies in a buffer.
+func (l *line) exchange(ctx context.Context, request []byte, buffer *bytes.Buffer) ([]byte, error) {
+	call := &pendingCall{reply: buffer, done: make(chan struct{})}
 	out, id := l.begin(call)
 	defer l.finish(out, id)
 	select {
@@ -62,10 +62,10 @@ func (l *line) exchange(ctx context.Context, request []byte) ([]byte, error) {
 	}()
 	select {
 	case <-call.done:
-		return slices.Concat(call.parts...), nil
+		return buffer.Bytes(), nil
 	case <-out.wire.ctx.Done():
 		if l.isAnswered(out, id) {
-			return slices.Concat(call.parts...), nil
+			return buffer.Bytes(), nil
 		}
 		return nil, context.Cause(out.wire.ctx)
 	case <-ctx.Done():
@@ -152,7 +152,8 @@ func (l *line) attend(ctx context.Context, out *outbound) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if call := out.calls[f.call]; call != nil {
-			if call.parts = append(call.parts, f.data); f.flags&lastPart != 0 {
+			call.reply.Write(f.data)
+			if f.flags&lastPart != 0 {
 				delete(out.calls, f.call)
 				close(call.done)
 			}

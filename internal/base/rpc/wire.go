@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -103,11 +105,11 @@ func (w *wire) write(ctx context.Context, f frame) (written bool) {
 	return err == nil
 }
 
-// receive passes each frame to take, until the connection ends.
+// receive passes each frame to take, until the connection ends. A frame's data is reused once take returns.
 func (w *wire) receive(take func(frame)) {
 	header := make([]byte, headerBytes)
 	for {
-		f, err := w.read(header)
+		err := w.readInto(header, take)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			err = fmt.Errorf("it has been silent for %v", w.patience)
 		}
@@ -115,16 +117,34 @@ func (w *wire) receive(take func(frame)) {
 			w.end(err)
 			return
 		}
-		take(f)
 	}
 }
 
-func (w *wire) read(header []byte) (frame, error) {
+func (w *wire) readInto(header []byte, take func(frame)) error {
 	_ = w.conn.SetReadDeadline(time.Now().Add(w.patience)) // if that fails, so does the read
 	if _, err := io.ReadFull(w.conn, header); err != nil {
-		return frame{}, err
+		return err
 	}
-	f := frame{binary.BigEndian.Uint32(header), header[4], make([]byte, binary.BigEndian.Uint16(header[5:]))}
+	buffer := frameBuffers.Get().(*[frameBytes]byte)
+	defer frameBuffers.Put(buffer)
+	size := int(binary.BigEndian.Uint16(header[5:]))
+	f := frame{binary.BigEndian.Uint32(header), header[4], slices.Grow(buffer[:0], size)[:size]}
 	_, err := io.ReadFull(w.conn, f.data)
-	return f, err
+	if err == nil {
+		take(f)
+	}
+	return err
+}
+
+// messageBuffers hold whole replies. Fresh ones for each part of a binary would cost more than sending it.
+var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func newMessageBuffer() *bytes.Buffer { return messageBuffers.Get().(*bytes.Buffer) }
+
+func reuse(buffer *bytes.Buffer) {
+	const largest = 1 << 20
+	if buffer.Cap() <= largest {
+		buffer.Reset()
+		messageBuffers.Put(buffer)
+	}
 }
