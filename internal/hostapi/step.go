@@ -199,6 +199,8 @@ const (
 type LegPlan struct {
 	Progress Progress     `json:"progress,omitempty"`
 	Places   []trap.Place `json:"places,omitempty"`
+	// Ends are those of the Places at which the leg is sure to arrive, so that no reader need be asked there.
+	Ends []LegEnd `json:"ends,omitempty"`
 	// Moment is that of the process as it was read.
 	Moment uint64 `json:"moment,omitempty"`
 	// Link is the remote call that the leg has come in by, or is leaving by, or the one above a caller with no code of its own.
@@ -224,6 +226,16 @@ type LegPlan struct {
 	Returned []api.Variable `json:"returned,omitempty"`
 	// Note says why a step has arrived somewhere odd.
 	Note string `json:"note,omitempty"`
+}
+
+// A LegEnd is a place whose hit ends a leg, if the place's condition holds. At, Depth and Line are then those of the LegPlan.
+type LegEnd struct {
+	PC uint64 `json:"pc"`
+	// Serving, if it is not zero, is the address of a request that the goroutine must still be serving.
+	Serving uint64    `json:"serving,omitempty"`
+	At      api.Frame `json:"at"`
+	Depth   int       `json:"depth,omitempty"`
+	Line    int       `json:"line,omitempty"`
 }
 
 // With joins the views of two parts of a step.

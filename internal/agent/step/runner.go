@@ -72,7 +72,7 @@ func (r *Runner) do(call func(*Machine)) {
 func (r *Runner) carryOut(effect Effect) {
 	switch e := effect.(type) {
 	case Plan:
-		go r.advance(r.legs[e.Leg], e)
+		go r.advance(r.legs[e.Leg], r.legs[e.Leg].plan, e)
 	case Release:
 		if p := r.config.Parked.At(e.Thread); p != nil {
 			p.Release()
@@ -270,6 +270,7 @@ func (r *Runner) armLeg(c *course, m *members.Member, name string, plan hostapi.
 		return nil, plan, nil
 	}
 	l := newLegTraps(c, m, name)
+	l.plan = plan
 	r.do(func(machine *Machine) {
 		if l.id, err = machine.AddLeg(c.step, m.PID, vital, plan.Review, time.Now()); err != nil {
 			return
@@ -289,13 +290,18 @@ func (r *Runner) armLeg(c *course, m *members.Member, name string, plan hostapi.
 	return l, plan, nil
 }
 
-// advance carries out a Plan.
-func (r *Runner) advance(l *legTraps, e Plan) {
+// advance carries out a Plan, for a leg that has the traps of armed.
+func (r *Runner) advance(l *legTraps, armed hostapi.LegPlan, e Plan) {
 	move := hostapi.LegRequest{Leg: l.name, Move: hostapi.Advance, Start: e.Thread}
 	if e.Thread == (pause.Thread{}) {
 		move.Move = hostapi.Review
 	}
-	plan, err := r.ask(r.config.Pauses.Frozen(e.Lease), l.member, move)
+	plan, isEnd := plannedEnd(armed, r.config.Parked.At(e.Thread))
+	frozen := r.config.Pauses.Frozen(e.Lease)
+	err := context.Cause(frozen)
+	if !isEnd {
+		plan, err = r.ask(frozen, l.member, move)
+	}
 	r.do(func(m *Machine) {
 		if l.plan = plan; err == nil && (plan.Progress == hostapi.Going || plan.Progress == hostapi.Leaving && len(plan.Places) > 0) {
 			err = l.arm(plan)

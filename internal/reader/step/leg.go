@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/reader/stack"
 	"lull.example/lull/internal/reader/symbols"
 	"lull.example/lull/internal/token"
 )
@@ -96,7 +97,7 @@ func (p *Process) fromHit(hit trap.Hit, kind api.StepKind) (*Leg, hostapi.Progre
 // report says what the leg now needs, or where it has ended.
 func (l *Leg) report() hostapi.LegPlan {
 	plan := l.plan
-	plan.Goroutine, plan.Places, plan.Review = l.goroutine, l.places(), l.isWide()
+	plan.Goroutine, plan.Places, plan.Ends, plan.Review = l.goroutine, l.places(), l.ends(), l.isWide()
 	if l.waiter.Leg != nil && l.waiter.tookOver {
 		plan.Goroutine, plan.Link = l.waiter.goroutine, l.waiter.plan.Link
 	}
@@ -144,11 +145,17 @@ func (l *Leg) take(g *Goroutine) (progress hostapi.Progress, err error) {
 // describe says where a goroutine is shown, if the leg ends there.
 func (l *Leg) describe(g *Goroutine) {
 	f := g.Frames[min(l.plan.Depth, len(g.Frames)-1)]
-	l.plan.At = api.Frame{File: f.File, Line: cmp.Or(l.plan.Line, f.Line), Place: api.Place{Goroutine: g.Owner.ID}}
-	if f.Func != nil {
-		l.plan.At.Function, l.plan.At.LineInferred = symbols.DisplayName(f.Func.Name), l.deadEnd(g) == "" && l.IsLineInferred(f, l.plan.At.Line)
-	}
+	l.plan.At = l.frameAt(f, cmp.Or(l.plan.Line, f.Line), g.Owner.ID)
+	l.plan.At.LineInferred = l.plan.At.LineInferred && l.deadEnd(g) == ""
 	l.plan.Note = cmp.Or(l.deadEnd(g), l.plan.Note)
+}
+
+func (p *Process) frameAt(f stack.Frame, line int, goroutine int64) api.Frame {
+	frame := api.Frame{File: f.File, Line: line, Place: api.Place{Goroutine: goroutine}}
+	if f.Func != nil {
+		frame.Function, frame.LineInferred = symbols.DisplayName(f.Func.Name), p.IsLineInferred(f, line)
+	}
+	return frame
 }
 
 func arrive(*Goroutine) (hostapi.Progress, error) { return hostapi.Arrived, nil }

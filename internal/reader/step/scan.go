@@ -135,6 +135,9 @@ func (s *scan) watchStop(stop places.Stop) {
 	if frame, ok := l.Build.Table.GoFrameAt(stop.PC); ok && s.base != 0 {
 		w.depth = s.base + wordSize + frame.Size
 	}
+	if stop.When == nil && body == (loop{}) {
+		w.arrivesAt = &stop.Site
+	}
 	w.hit = func(g *Goroutine) (hostapi.Progress, error) {
 		if stop.When != nil {
 			if holds, err := (&cond.Machine{Registers: g.Position.Regs.Operands()}).Eval(stop.When); holds == 0 || err != nil {

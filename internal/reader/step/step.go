@@ -123,7 +123,7 @@ func (p *Process) Move(l *Leg, move hostapi.LegRequest, hit trap.Hit) (_ *Leg, p
 	}
 	plan = l.report()
 	if plan.Progress = progress; progress == hostapi.Arrived || progress == hostapi.Leaving && l.serving == 0 {
-		plan.Places, plan.Review, l = nil, false, nil
+		plan.Places, plan.Ends, plan.Review, l = nil, nil, false, nil
 	}
 	return l, plan, nil
 }

@@ -7,6 +7,7 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/reader/stack"
 	"lull.example/lull/internal/reader/symbols"
 	"lull.example/lull/internal/token"
@@ -20,6 +21,9 @@ type watch struct {
 	// filter, if it is set, returns what else the process is to test, or nil. A hit may still come without that, by another watch.
 	filter func() *cond.Expr
 	hit    func(*Goroutine) (hostapi.Progress, error)
+
+	// arrivesAt, if it is not nil, says that hit does nothing but end the leg at that site.
+	arrivesAt *places.Site
 
 	// ofAnyone says that the filter alone picks the goroutine.
 	ofAnyone bool
@@ -114,7 +118,7 @@ func (l *Leg) fire(g *Goroutine, begins bool) (hostapi.Progress, error) {
 }
 
 // places returns the traps of the leg and of its waiter.
-func (l *Leg) places() (places []trap.Place) {
+func (l *Leg) places() (list []trap.Place) {
 	conditions := map[uint64]*cond.Expr{}
 	l.addConditions(conditions)
 	if l.waiter.Leg != nil {
@@ -122,9 +126,9 @@ func (l *Leg) places() (places []trap.Place) {
 	}
 	for _, pc := range slices.Sorted(maps.Keys(conditions)) {
 		isVital := slices.ContainsFunc(l.at[pc], func(w *watch) bool { return w.isVital })
-		places = append(places, trap.Place{PC: l.ToProcess(pc), Condition: conditions[pc], Optional: !isVital})
+		list = append(list, trap.Place{PC: l.ToProcess(pc), Condition: conditions[pc], Optional: !isVital})
 	}
-	return places
+	return list
 }
 
 func (l *Leg) addConditions(conditions map[uint64]*cond.Expr) {
