@@ -175,6 +175,8 @@ type LegRequest struct {
 	Goroutines []token.Goroutine `json:"goroutines,omitempty"`
 	// Deadline is the process's monotonic time at which the step must end.
 	Deadline int64 `json:"deadline,omitempty"`
+	// View, if it is set, is what the reader would get by calling Look.
+	View *View `json:"view,omitempty"`
 }
 
 // Progress is what a hit means for a step.

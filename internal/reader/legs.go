@@ -23,7 +23,7 @@ func (r *reader) planLeg(ctx context.Context, about readerapi.About[hostapi.LegR
 		}
 		leg = kept.(*inspect.Leg)
 	}
-	return reading(ctx, r, about.Subject, hostapi.LookRequest{Start: request.Start}, func(p *inspect.Process, view hostapi.View) (hostapi.LegPlan, error) {
+	move := func(p *inspect.Process, view hostapi.View) (hostapi.LegPlan, error) {
 		var hit trap.Hit
 		if view.Hit != nil {
 			hit = view.Hit.Hit
@@ -38,5 +38,9 @@ func (r *reader) planLeg(ctx context.Context, about readerapi.About[hostapi.LegR
 		}
 		plan.Moment = view.Moment
 		return plan, err
-	})
+	}
+	if request.View != nil {
+		return readingView(ctx, r, about.Subject, *request.View, move)
+	}
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{Start: request.Start}, move)
 }

@@ -27,15 +27,11 @@ type remote struct {
 	lost error
 }
 
-func (r *reader) look(ctx context.Context, a *agent, request hostapi.LookRequest) (*remote, error) {
-	view, err := call(ctx, a, hostapi.Look, request)
-	if err != nil {
-		return nil, err
-	}
-	p := &remote{ctx: ctx, agent: a, view: view, memory: r.moments.get(hostapi.Moment{Incarnation: request.Incarnation, Number: view.Moment})}
+func (r *reader) newRemote(ctx context.Context, a *agent, incarnation uint64, view hostapi.View) *remote {
+	p := &remote{ctx: ctx, agent: a, view: view, memory: r.moments.get(hostapi.Moment{Incarnation: incarnation, Number: view.Moment})}
 	p.frozen = sync.OnceValues(func() ([]target.Frozen, error) { return ask(p, hostapi.Threads, p.memory.Moment) })
 	p.memory.add(view.Memory)
-	return p, nil
+	return p
 }
 
 func ask[Request, Reply any](p *remote, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {

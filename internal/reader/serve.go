@@ -48,16 +48,26 @@ func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subjec
 	if subject.Kept != nil {
 		return readingKept(ctx, r, subject, read)
 	}
-	build, err := r.shelf.get(ctx, target.BuildID(subject.Build))
+	_, err = r.shelf.get(ctx, target.BuildID(subject.Build)) // first, since that may take long
 	if err != nil {
 		return reply, err
 	}
 	agent, _ := r.agents.get(subject.Agent)
 	look.Incarnation, look.Follow = subject.Incarnation, look.Follow*agent.follow()
-	process, err := r.look(ctx, agent, look)
+	view, err := call(ctx, agent, hostapi.Look, look)
 	if err != nil {
 		return reply, err
 	}
+	return readingView(ctx, r, subject, view, read)
+}
+
+func readingView[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, view hostapi.View, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
+	build, err := r.shelf.get(ctx, target.BuildID(subject.Build))
+	if err != nil {
+		return reply, err
+	}
+	agent, _ := r.agents.get(subject.Agent)
+	process := r.newRemote(ctx, agent, subject.Incarnation, view)
 	if reply, err = read(build.Open(process), process.view); process.lost != nil {
 		return reply, process.lost
 	}

@@ -33,6 +33,7 @@ func (m *Member) stacksAhead(from io.ReaderAt, request hostapi.LookRequest, view
 	case err != nil:
 	case view.Hit != nil:
 		chain, _ = records.Trace(view.Hit.Registers.G())
+		records.MethodOf(chain.Request) // a step into a handler reads that
 	case !request.Link.IsZero():
 		chain, _ = records.Resolve(request.Link)
 	}

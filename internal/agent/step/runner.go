@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lull.example/lull/internal/agent/lend"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/agent/pause"
@@ -243,8 +244,24 @@ func (r *Runner) frozen(c *course, m *members.Member, work func(context.Context)
 // ask asks a reader about a member, which is frozen for as long as ctx lasts.
 func (r *Runner) ask(ctx context.Context, m *members.Member, request hostapi.LegRequest) (hostapi.LegPlan, error) {
 	request.Incarnation = m.Incarnation
+	request.View = r.viewFor(ctx, m, request.Start)
 	plan, err := uplink.Call(ctx, r.config.Uplink, hostapi.PlanLeg, request)
 	return plan, cmp.Or(context.Cause(ctx), err)
+}
+
+// viewFor returns nil if the reader had better ask for the view itself, and so meet any error.
+func (r *Runner) viewFor(ctx context.Context, m *members.Member, start hostapi.Start) *hostapi.View {
+	const mostBytes, mostParked = 48 << 10, 8
+	_, isFrozen := m.Local.Moment()
+	if !isFrozen {
+		return nil
+	}
+	lender := lend.Lender{Members: r.config.Members, Parked: r.config.Parked, Pauses: r.config.Pauses}
+	view, err := lender.Look(ctx, hostapi.LookRequest{Start: start})
+	if err != nil || len(view.Memory.Data) > mostBytes || len(view.Parked) > mostParked {
+		return nil
+	}
+	return &view
 }
 
 func (r *Runner) startFirstLeg(ctx context.Context, c *course, m *members.Member, request hostapi.BeginStepRequest) (*legTraps, hostapi.LegPlan, error) {
