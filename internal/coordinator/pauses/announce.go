@@ -44,7 +44,7 @@ func (c *Service) stopFor(host string, intent hostapi.Intent, request hostapi.An
 		if queued.Copy {
 			return
 		}
-		c.Stacks.ExpectStack(host, request.Hit)
+		c.Stacks.ExpectStack(host, hit, request, intent.CaptureSize)
 		go func() {
 			c.Stacks.ReadAhead(hit, request.Origin)
 			c.Steps.PlanAhead(hit, api.StepOver)

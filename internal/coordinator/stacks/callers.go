@@ -19,6 +19,9 @@ type walk[Part any] struct {
 	// read asks for the caller that waits on a link, and says how the stack goes on above it.
 	read func(token.Link) (Part, hostapi.Origin)
 
+	// origins, if it is not nil, shares the scout's answers with another walk. It has a func() (hostapi.Origin, error) for each link.
+	origins *sync.Map
+
 	reads sync.Map // of func() (Part, hostapi.Origin), by link
 }
 
@@ -32,7 +35,14 @@ func (w *walk[Part]) partAt(link token.Link) (Part, hostapi.Origin) {
 func (w *walk[Part]) scout(ctx context.Context, from hostapi.Origin) {
 	stitch.Callers(ctx, from.Outline(), func(ctx context.Context, link token.Link) (api.Segment, error) {
 		go w.partAt(link)
-		origin, err := hosts.Ask(ctx, hostapi.Links, w.hosts.Find(uint64(link.Incarnation)), link)
+		ask := sync.OnceValues(func() (hostapi.Origin, error) {
+			return hosts.Ask(ctx, hostapi.Links, w.hosts.Find(uint64(link.Incarnation)), link)
+		})
+		if w.origins != nil {
+			shared, _ := w.origins.LoadOrStore(link, ask)
+			ask = shared.(func() (hostapi.Origin, error))
+		}
+		origin, err := ask()
 		return origin.Outline(), err
 	})
 }
@@ -59,7 +69,7 @@ func (c Scene) readStack(ctx context.Context, start hostapi.Start, known hostapi
 		return ReadIn(ctx, c, readerapi.Segment, start.Incarnation, hostapi.SegmentRequest{Start: start, Detail: detail})
 	}
 	var failures sync.Map // by link, of a snapshot's reader, which is no gap in the snapshot
-	w := &walk[api.Segment]{hosts: c.Hosts, read: func(link token.Link) (api.Segment, hostapi.Origin) {
+	w := &walk[api.Segment]{hosts: c.Hosts, origins: c.origins, read: func(link token.Link) (api.Segment, hostapi.Origin) {
 		segment, isKnown := c.knownCaller(link)
 		if isKnown {
 			return segment, hostapi.Origin{}

@@ -32,12 +32,13 @@ type freshStack struct {
 
 	mu      sync.Mutex
 	record  hostapi.HitRecord // as it was announced
-	listed  bool              // the hit is on the disk
-	copied  image.Stack       // the best so far
-	stored  image.Stack       // the best on the disk, with its builds
-	refused bool              // the disk has failed
-	shown   []uint64          // the processes whose frames someone has read
-	shownAt time.Time         // when the last of those was added
+	copying *walk[hostapi.Copied]
+	listed  bool        // the hit is on the disk
+	copied  image.Stack // the best so far
+	stored  image.Stack // the best on the disk, with its builds
+	refused bool        // the disk has failed
+	shown   []uint64    // the processes whose frames someone has read
+	shownAt time.Time   // when the last of those was added
 }
 
 func (f *Fresh) find(hit string) *freshStack {
@@ -92,10 +93,22 @@ func (f *Fresh) arrive(hit, host string, stack image.Stack) (improved *freshStac
 	return improved
 }
 
-// ExpectStack stores a stop, whose host is about to copy it. It does not wait.
-func (c *Service) ExpectStack(host string, record hostapi.HitRecord) {
+// takeCopying returns the walk that ExpectStack began, or nil. Only a host's first request gets it, since a later one is a fresh attempt.
+func (f *Fresh) takeCopying(request hostapi.CallersRequest, host string) (w *walk[hostapi.Copied]) {
+	if s := f.find(request.Stop); s != nil && s.host == host {
+		s.edit(func() { w, s.copying = s.copying, nil })
+	}
+	return w
+}
+
+// ExpectStack stores a stop, whose host is about to copy it, and begins to copy its callers. It does not wait.
+func (c *Service) ExpectStack(host string, stop *Stop, announced hostapi.Announcement, captureSize int) {
+	record := announced.Hit
 	s := c.Fresh.expect(record.ID, host)
-	s.edit(func() { s.record = record })
+	copying := c.copyingWalk(c.Ctx, hostapi.Purpose{Breakpoint: record.Breakpoint, Size: max(image.StopSize, captureSize), Stop: record.ID})
+	copying.origins = &stop.origins
+	go copying.scout(c.Ctx, announced.Origin)
+	s.edit(func() { s.record, s.copying = record, copying })
 	c.Hits.KeepSoon(host, record, func(err error) { s.edit(func() { s.listed, s.refused = err == nil, err != nil }) })
 	go func() {
 		for wasParked := true; wasParked && c.Ctx.Err() == nil; notify.Sleep(c.Ctx, reportPatience) {

@@ -32,25 +32,11 @@ func (c *Service) CopyCallers(ctx context.Context, request hostapi.CallersReques
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var size atomic.Int64
-	w := &walk[hostapi.Copied]{hosts: c.Hosts, read: func(link token.Link) (hostapi.Copied, hostapi.Origin) {
-		ctx, cancel := context.WithTimeout(ctx, copyPatience)
-		defer cancel()
-		process := c.Hosts.Find(uint64(link.Incarnation))
-		copied, err := hosts.Ask(ctx, hostapi.CopyCaller, process, hostapi.CopyRequest{Purpose: request.Purpose, Link: link, HasBuild: c.Readers.Has(process.Build)})
-		if err != nil {
-			copied.Part = image.Part{Process: process.Name, Gap: string(c.Reach.Missing(process, err).Frames[0].Gap)}
-		}
-		part := &copied.Part
-		if part.Gap == string(api.GapReturned) && request.Stop != "" && c.parked(request.Stop) == nil { // it was read in a later pause
-			part.Gap = string(api.GapTooLate)
-		}
-		if part.Link = link; size.Add(int64(len(part.Image))) > maxStackBytes {
-			part.Image, part.Gap = nil, string(api.GapUnreachable)
-		}
-		return copied, hostapi.Origin{Caller: part.Caller, Above: part.Above, Missing: part.Image == nil}
-	}}
-	go w.scout(ctx, request.Origin)
+	w := c.Fresh.takeCopying(request, asking.Name)
+	if w == nil {
+		w = c.copyingWalk(ctx, request.Purpose)
+		go w.scout(ctx, request.Origin)
+	}
 	var list hostapi.CallerList
 	for _, copied := range w.callers(ctx, request.Origin) {
 		list.Callers, list.Wait = append(list.Callers, copied.Part), max(list.Wait, copied.Wait)
@@ -59,6 +45,27 @@ func (c *Service) CopyCallers(ctx context.Context, request hostapi.CallersReques
 		c.storeStack(request.Stop, asking.Name, append(image.Stack{*request.First}, list.Callers...))
 	}
 	return list, nil
+}
+
+func (c *Service) copyingWalk(ctx context.Context, purpose hostapi.Purpose) *walk[hostapi.Copied] {
+	var size atomic.Int64
+	return &walk[hostapi.Copied]{hosts: c.Hosts, read: func(link token.Link) (hostapi.Copied, hostapi.Origin) {
+		ctx, cancel := context.WithTimeout(ctx, copyPatience)
+		defer cancel()
+		process := c.Hosts.Find(uint64(link.Incarnation))
+		copied, err := hosts.Ask(ctx, hostapi.CopyCaller, process, hostapi.CopyRequest{Purpose: purpose, Link: link, HasBuild: c.Readers.Has(process.Build)})
+		if err != nil {
+			copied.Part = image.Part{Process: process.Name, Gap: string(c.Reach.Missing(process, err).Frames[0].Gap)}
+		}
+		part := &copied.Part
+		if part.Gap == string(api.GapReturned) && purpose.Stop != "" && c.parked(purpose.Stop) == nil { // it was read in a later pause
+			part.Gap = string(api.GapTooLate)
+		}
+		if part.Link = link; size.Add(int64(len(part.Image))) > maxStackBytes {
+			part.Image, part.Gap = nil, string(api.GapUnreachable)
+		}
+		return copied, hostapi.Origin{Caller: part.Caller, Above: part.Above, Missing: part.Image == nil}
+	}}
 }
 
 // ReadPasses fails as a whole if no reader answers, and the agent then keeps its passes for later.

@@ -48,6 +48,7 @@ type Scene struct {
 	standstill uint64
 	// knownCallers, if it is not nil, has the api.Segment of those that need no reading, by link, and gets the others.
 	knownCallers *sync.Map
+	origins      *sync.Map // see walk
 }
 
 func (c *Service) liveScene() Scene { return Scene{Service: c, standstill: c.Floor.Standstill()} }

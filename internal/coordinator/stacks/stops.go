@@ -31,6 +31,7 @@ type Stop struct {
 	// callers has the api.Segment of each that has been read, with variables, by link. It is replaced if they must be read again.
 	callers atomic.Pointer[sync.Map]
 	reading singleflight.Group
+	origins sync.Map // see walk
 }
 
 func NewStoppedHit(hit api.Hit, at hostapi.Start) *Stop {
@@ -88,7 +89,7 @@ func (c *Service) ReadAhead(hit *Stop, origin hostapi.Origin) {
 // readStop reads a parked hit's stack, and keeps it until something changes.
 func (c *Service) readStop(ctx context.Context, hit *Stop, origin hostapi.Origin) ([]api.Frame, error) {
 	kept, in := hit.frames.Load(), c.liveScene()
-	in.knownCallers = hit.callers.Load()
+	in.knownCallers, in.origins = hit.callers.Load(), &hit.origins
 	if c.parked(hit.ID) != hit {
 		return nil, errMovedOn
 	}
