@@ -85,7 +85,7 @@ func (c *coordinator) routes() http.Handler {
 	readerapi.GetBuild.Handle(mux, limit, admin, c.readers.GetBuild)
 
 	host := c.tickets.Needs(api.RoleHost)
-	hostapi.PlanLeg.Handle(mux, limit, host, c.steps.PlanLeg)
+	hostapi.PlanLeg.Handle(mux, hostapi.MaxRequestBytes, host, c.steps.PlanLeg)
 	hostapi.GetPlans.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.GetPlans)
 	hostapi.Join.Handle(mux, hostapi.MaxRequestBytes, c.whileLeading(host), c.roster.Join)
 	hostapi.AwaitCommit.Handle(mux, limit, host, c.roster.AwaitCommit)
