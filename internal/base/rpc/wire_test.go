@@ -207,7 +207,8 @@ func TestAServerThatDoesNotReadKeepsNoCallerPastItsDeadline(t *testing.T) {
 func TestAMalformedRequestIsRefused(t *testing.T) {
 	w := newWire(pipe(t, func(conn *tls.Conn) { serveFrames(conn, nil) }), serverSilence)
 	w.send(t.Context(), 7, []byte("no head"))
-	f := must.Get(w.read(make([]byte, headerBytes)))
+	var f frame
+	must.Succeed(t, w.readInto(make([]byte, headerBytes), func(got frame) { f = frame{got.call, got.flags, append([]byte(nil), got.data...)} }))
 	var status Code
 	if _, err := decoding.UnmarshalFirst(f.data, &status); f.call != 7 || status != Invalid {
 		t.Errorf("got status %d for call %d (error: %v)", status, f.call, err)

@@ -28,7 +28,7 @@ func TestAStopAndItsStackAreStoredWithoutTheirHostsDisk(t *testing.T) {
 	}, func(error) {})
 	<-stalled
 	hit := api.Hit{ID: "a1", Kind: api.HitStop}
-	c.ExpectStack("h1", hostapi.HitRecord{Hit: hit})
+	c.ExpectStack("h1", NewStoppedHit(hit, hostapi.Start{}), hostapi.Announcement{Hit: hostapi.HitRecord{Hit: hit}}, 0)
 	if !c.Fresh.Show(t.Context(), &hit).Storing {
 		t.Error("a stop that no disk has is shown as safe")
 	}
