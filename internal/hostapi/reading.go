@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/target"
 )
 
@@ -56,6 +57,8 @@ type View struct {
 	Hit    *target.Thread  `json:"hit,omitempty"`
 	Parked []target.Thread `json:"parked,omitempty"`
 	Memory target.Excerpt  `json:"memory"`
+	// Objects are those that the stack's variables lead to. Their blocks would be five times as large.
+	Objects *image.Memory `json:"objects,omitempty"`
 }
 
 // ReadRequest asks for memory, and Follow bytes of what that points to.

@@ -136,12 +136,13 @@ type Memory struct {
 	// Changed lists, in order, the words that differed between two reads.
 	Changed []uint64 `cbor:"3,keyasint,omitempty"`
 
-	starts []uint64 // of each range in Bytes; set by Unpack
+	starts []uint64 // of each range in Bytes; set by Index
 }
 
 var errDamaged = errors.New("the image is damaged")
 
-func (m *Memory) index() error {
+// Index checks memory that has just been decoded, and readies it for ReadAt.
+func (m *Memory) Index() error {
 	var size, end uint64
 	m.starts = make([]uint64, len(m.Ranges))
 	for i, r := range m.Ranges {

@@ -56,5 +56,5 @@ func (p Packed) Unpack() (*Image, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errDamaged, err)
 	}
-	return m, m.Memory.index()
+	return m, m.Memory.Index()
 }

@@ -2,9 +2,11 @@ package reader
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/target"
 )
 
@@ -25,7 +27,8 @@ type moments struct {
 // A moment is the known part of a process's memory. It only grows: whoever finds it full begins another.
 type moment struct {
 	hostapi.Moment
-	expiry *time.Timer
+	expiry  *time.Timer
+	objects atomic.Pointer[image.Memory] // those of the latest view that had any
 
 	mu     sync.RWMutex
 	blocks map[uint64][]byte // nil for one that is unmapped
@@ -74,6 +77,16 @@ func (m *moment) add(excerpt target.Excerpt) {
 
 // read fills as much of buf as it has. It fails only at memory that is known to be unmapped.
 func (m *moment) read(buf []byte, addr uint64) (n int, err error) {
+	n, err = m.readBlocks(buf, addr)
+	objects := m.objects.Load()
+	if n == len(buf) || err != nil || objects == nil {
+		return n, err
+	}
+	more, _ := objects.ReadAt(buf[n:], int64(addr)+int64(n)) // what they lack is fetched
+	return n + more, nil
+}
+
+func (m *moment) readBlocks(buf []byte, addr uint64) (n int, err error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for n < len(buf) {

@@ -4,9 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
-
-	"lull.example/lull/internal/image"
 )
 
 // BlockSize is the unit in which memory travels to a reader. Most objects are far smaller than a page.
@@ -60,29 +57,6 @@ func (e *Excerpter) Add(r Range) error {
 		}
 	}
 	return nil
-}
-
-// AddAtOnce adds the blocks of ranges that are in order, as far as there is room, with one call of read. If that fails it adds none.
-func (e *Excerpter) AddAtOnce(ranges []image.Range, read func(buf []byte, addrs []uint64) bool) {
-	var addrs []uint64
-	for _, r := range ranges {
-		for addr := r.Addr &^ (BlockSize - 1); addr < r.End(); addr += BlockSize {
-			_, isKnown := e.offsets[addr]
-			if !isKnown && (len(addrs) == 0 || addr > addrs[len(addrs)-1]) {
-				addrs = append(addrs, addr)
-			}
-		}
-	}
-	start := len(e.Data)
-	addrs = addrs[:min(len(addrs), (MaxExcerpt-start)/BlockSize)]
-	data := slices.Grow(e.Data, len(addrs)*BlockSize)[:start+len(addrs)*BlockSize]
-	if len(addrs) == 0 || !read(data[start:], addrs) {
-		return
-	}
-	for i, addr := range addrs {
-		e.offsets[addr] = start + i*BlockSize
-	}
-	e.Data, e.Addrs = data, append(e.Addrs, addrs...)
 }
 
 // read adds a run of new blocks with one system call.

@@ -49,7 +49,7 @@ func (a *Lender) Look(ctx context.Context, request hostapi.LookRequest) (hostapi
 				view.Hit = &thread
 			}
 		}
-		view.Memory = m.StacksAhead(request, view)
+		view.Memory, view.Objects = m.StacksAhead(request, view)
 		return view, nil
 	})
 }

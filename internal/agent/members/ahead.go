@@ -12,17 +12,17 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// StacksAhead returns the memory that a reading is likely to need. The reader asks for whatever is missing.
-func (m *Member) StacksAhead(request hostapi.LookRequest, view hostapi.View) target.Excerpt {
-	return m.stacksAhead(m.Local, request, view, m.reach(request, view))
+// StacksAhead returns the memory that a reading is likely to need: see hostapi.View. The reader asks for whatever is missing.
+func (m *Member) StacksAhead(request hostapi.LookRequest, view hostapi.View) (_ target.Excerpt, objects *image.Memory) {
+	reached := m.reach(request, view)
+	if reached != nil {
+		objects, request.Follow = &reached.Memory, 0
+	}
+	return m.StacksAheadIn(m.Local, request, view), objects
 }
 
-// StacksAheadIn is StacksAhead in a copy of the member's memory.
-func (m *Member) StacksAheadIn(copied io.ReaderAt, request hostapi.LookRequest, view hostapi.View) target.Excerpt {
-	return m.stacksAhead(copied, request, view, nil)
-}
-
-func (m *Member) stacksAhead(from io.ReaderAt, request hostapi.LookRequest, view hostapi.View, reached *image.Image) target.Excerpt {
+// StacksAheadIn is StacksAhead in the member's memory or a copy of it, with a guess in place of the objects.
+func (m *Member) StacksAheadIn(from io.ReaderAt, request hostapi.LookRequest, view hostapi.View) target.Excerpt {
 	memory := target.NewExcerpter(from)
 	var chain token.Chain
 	goroutines := request.Goroutines
@@ -57,12 +57,7 @@ func (m *Member) stacksAhead(from io.ReaderAt, request hostapi.LookRequest, view
 			stacks = append(stacks, stack)
 		}
 	}
-	if reached != nil {
-		p, _ := m.Copier() // it has just made that image
-		memory.AddAtOnce(reached.Memory.Ranges, p.ReadBlocks)
-	} else {
-		memory.Follow(stacks, min(request.Follow, MaxFollow))
-	}
+	memory.Follow(stacks, min(request.Follow, MaxFollow))
 	return memory.Excerpt
 }
 

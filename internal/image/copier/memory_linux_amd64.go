@@ -239,10 +239,3 @@ func (o *overlay) ReadAt(buf []byte, addr int64) (int, error) {
 	}
 	return o.rest.ReadAt(buf, addr)
 }
-
-// ReadBlocks fills buf with blocks of equal size, many in each system call. It reports whether all were there.
-func (p *Process) ReadBlocks(buf []byte, addrs []uint64) (isWhole bool) {
-	isWhole = true
-	p.readLive(buf, addrs, func(uint64) { isWhole = false })
-	return isWhole && !p.mem.Exited() // or else the pid may have been another program's
-}

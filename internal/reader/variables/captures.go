@@ -69,6 +69,16 @@ func (f *Finder) CapturedType(frame Frame, name string) *godwarf.ParametricType 
 	if !strings.Contains(frame.Func.Name, "go.shape.") {
 		return nil
 	}
+	return f.captured.Get(capturedKey{frame.Func, name, frame.Sources != nil}, func() *godwarf.ParametricType { return f.findCapturedType(frame, name) })
+}
+
+type capturedKey struct {
+	literal   *symbols.Func
+	name      string
+	hasSource bool
+}
+
+func (f *Finder) findCapturedType(frame Frame, name string) *godwarf.ParametricType {
 	begins, declaredOn := frame.Func.DeclLine(), 0
 	for _, source := range frame.Sources[name] {
 		if source.Declared <= begins && begins <= source.Ends || source.Until == begins || source.Declared == declaredOn {

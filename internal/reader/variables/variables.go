@@ -91,6 +91,7 @@ type Finder struct {
 	program   *machine.Program
 	functions memo.Map[*symbols.Func, *function]
 	lists     memo.Map[listKey, []Variable]
+	captured  memo.Map[capturedKey, *godwarf.ParametricType]
 }
 
 type listKey struct {
@@ -103,7 +104,7 @@ type listKey struct {
 // NewFinder does no work yet.
 func NewFinder(table *symbols.Table, program *machine.Program) *Finder {
 	f := &Finder{table: table, program: program}
-	f.functions.Limit, f.lists.Limit = 512, 4096
+	f.functions.Limit, f.lists.Limit, f.captured.Limit = 512, 4096, 4096
 	return f
 }
 
