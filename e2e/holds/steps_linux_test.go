@@ -30,13 +30,14 @@ func (b band) stepInBackground(command string) <-chan error {
 	return outcome
 }
 
-// The reader is stalled, so the pause comes while the step is still being planned.
+// The reader is stalled, so the pause comes while the step is still being planned. A stop's first `next` is planned ahead, but its first `step` is not.
+// At first the coordinator waits for the plan. A late pause finds the agent waiting for it instead.
 func TestNothingRunsAfterAPauseThatOvertakesAStep(t *testing.T) {
-	for _, who := range []string{"its own user", "another"} {
+	for _, who := range []string{"its own user", "another", "its own user, late", "another, late"} {
 		t.Run(who, func(t *testing.T) {
 			b := startBand(t)
 			pauser := b.Admin
-			if who == "another" {
+			if strings.HasPrefix(who, "another") {
 				pauser = b.Invite("bob", api.RoleDebug)
 			}
 			b.Admin.Do("break", "player", here, "--times", "1")
@@ -49,7 +50,10 @@ func TestNothingRunsAfterAPauseThatOvertakesAStep(t *testing.T) {
 			hit.Goroutine = 1
 			before := top()
 			resume := b.stall(b.status().Readers[0].PID)
-			outcome := b.stepInBackground("next")
+			outcome := b.stepInBackground("step")
+			if strings.HasSuffix(who, "late") {
+				time.Sleep(500 * time.Millisecond)
+			}
 			pauser.Do("pause")
 			beats := len(b.bystander.beats())
 			resume()
