@@ -114,9 +114,7 @@ func (a *hitService) withOutcome(record hostapi.HitRecord, method rpc.Method[str
 // It reports whether another attempt could do no better.
 func (a *hitService) recordStop(p *visit) (whole bool) {
 	purpose := hostapi.Purpose{Breakpoint: int(p.Breakpoint), Size: max(image.StopSize, p.intent.CaptureSize), Stop: p.record.ID}
-	if p.Member.Local != nil {
-		a.arming.AwaitRoots(p.Member)
-	}
+	a.arming.AwaitRoots(p.Member)
 	m, err := p.Member.CopyHit(p.Hit, copier.Options{Size: purpose.Size, Frozen: a.pauses.StopsSoon(p.Member)})
 	if err != nil {
 		return true

@@ -82,6 +82,7 @@ func (a *Armer) ArmAll() {
 			if a.Arm(m) {
 				a.config.Uplink.InventoryChanged()
 				a.awaitOwnRoots(m)
+				a.AwaitRoots(m) // a stop is captured if stops are off
 			}
 		})
 	}

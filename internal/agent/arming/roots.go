@@ -37,8 +37,11 @@ func (a *Armer) copiesRunningMembers() bool {
 	return false
 }
 
-// AwaitRoots waits a little for the roots of a member that is about to be copied in a pause.
+// AwaitRoots waits a little for the roots of a member that may be about to be copied.
 func (a *Armer) AwaitRoots(m *members.Member) {
+	if m.Local == nil {
+		return
+	}
 	p, err := m.Copier()
 	if err != nil || p.HasRoots() {
 		return

@@ -63,7 +63,7 @@ func (m *Member) StacksAheadIn(from io.ReaderAt, request hostapi.LookRequest, vi
 
 // reach finds what a stack's variables lead to, as a capture would. It is nil if they are not wanted, or cannot be found.
 func (m *Member) reach(request hostapi.LookRequest, view hostapi.View) (reached *image.Image) {
-	// Each object brings its whole block.
+	// Follow counts whole blocks, of which objects fill about a quarter.
 	options := copier.Options{Size: min(request.Follow, MaxFollow) / 4, Frozen: true}
 	switch {
 	case options.Size < image.MinSize:
