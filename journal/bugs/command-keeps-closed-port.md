@@ -6,10 +6,12 @@ Found by a model tester of services and tools: a service that ran ten commands a
 
 **Fix.** A Go program's child closes its close-on-exec sockets before it waits. After a failed exec it needs only its pipe. It closes files too, since a `flock` that the service had given up stayed held in the same way, but not executable ones, by which the program may be named.
 It closes pipes as well, all but the one for a failure. That one is an argument of `syscall.forkAndExecInChild1`, which the hook finds by the frame pointer as the child is made. It notes the inode, since the child may move the descriptor.
+The search used to end at 256 free numbers in a row, and so missed a socket that was opened during a burst of connections. At such a gap it now asks `select`, which refuses a free number only if the table has it. That needs no `/proc`.
 
 **Tests.** `TestWaitingCommandKeepsOnlyTheSocketsThatItInherits`, `TestWaitingCommandKeepsNoPipeOpen` and `TestWaitingCommandKeepsNoFileLocked` in `internal/inject/launch`.
 
-**Cost.** Up to four system calls for each open descriptor, and 256 more, in each command of a Go service. Not measured.
+**Cost.** Up to four system calls for each open descriptor, and one for each free number in the table, in each command of a Go service. Not measured.
 
-**Left.** Descriptors beyond a gap of 256 free numbers, locks on folders and on executable files, and the children of programs in other languages.
+**Left.** Locks on folders and on executable files, and the children of programs in other languages.
+Go's child uses only its pipe after a failed exec. Another may use any descriptor, as a shell does, so none can be closed early. A folder or an executable file may be what names the program.
 Any child holds those until its exec, so lull only makes that moment longer. [Limits](../../docs/limits.md) says so.

@@ -12,6 +12,7 @@
 #define SYS_mmap           9
 #define SYS_munmap         11
 #define SYS_rt_sigprocmask 14
+#define SYS_select         23
 #define SYS_getpid         39
 #define SYS_getsockopt     55
 #define SYS_clone          56
@@ -603,11 +604,11 @@ done:
 
 // closeEarly closes the sockets, files and pipes that the exec is about to, or what the parent has closed would stay open while the child waits.
 // It keeps executable files, since one may be the program, and the failure pipe of the room at BX.
-// It ends at a long gap in the numbers. It destroys AX, BX, CX, DX, SI, DI, R8, R9 and R11.
+// It destroys AX, BX, CX, DX, SI, DI, R8, R9 and R11.
 TEXT closeEarly<>(SB), BARE, $0
 	PUSHQ R10
 	PUSHQ R12
-	MOVQ  room_failurePipe(BX), R12
+	MOVQ  BX, R12
 	SUBQ  $STAT_BYTES, SP
 	PUSHQ $4 // the length of an option, and above it the option
 	IF_FORBIDDEN(SYS_getsockopt, done)
@@ -620,14 +621,12 @@ found:
 
 next:
 	INCL BX
-	DECL R9
-	JEQ  done
 	MOVL BX, DI
 	MOVL $1, SI // F_GETFD
 	MOVL $SYS_fcntl, AX
 	SYSCALL
 	CMPQ AX, $-EBADF
-	JEQ  next
+	JEQ  free
 	CMPQ AX, $1 // FD_CLOEXEC
 	JNE  found
 	MOVL $3, DX // SO_TYPE; SI is now SOL_SOCKET
@@ -649,15 +648,38 @@ next:
 	JEQ  close
 	CMPL AX, $S_IFIFO
 	JNE  found
-	TESTQ R12, R12
+	MOVQ room_failurePipe(R12), AX
+	TESTQ AX, AX
 	JEQ  found
-	CMPQ STAT_INODE(SI), R12
+	CMPQ STAT_INODE(SI), AX
 	JEQ  found
 
 close:
 	MOVL $SYS_close, AX
 	SYSCALL
 	JMP  found
+
+free:
+	DECL R9
+	JNE  next
+
+	// Select refuses a free number that is within the table, and ignores one that is past its end.
+	IF_FORBIDDEN(SYS_select, done)
+	CMPL  BX, $const_probedDescriptors
+	JCC   done
+	LEAQ  room_probe(R12), SI
+	BTSL  BX, (SI)
+	LEAL  1(BX), DI
+	XORL  DX, DX
+	XORL  R10, R10
+	LEAQ  8(SP), R8
+	MOVQ  DX, (R8) // no wait
+	MOVQ  DX, 8(R8)
+	MOVL  $SYS_select, AX
+	SYSCALL
+	BTRL  BX, (SI)
+	CMPQ  AX, $-EBADF
+	JEQ   found
 
 done:
 	POPQ AX

@@ -20,7 +20,9 @@ type room struct {
 	// failurePipe is the inode of the pipe on which the child reports a failed exec, or 0 if that is not known.
 	failurePipe uint64
 	child       uint32 // a futex, which the kernel clears when the child execs or exits
-	_           [pageSize - 28]byte
+	// probe is a set of descriptors for select, and is empty between uses.
+	probe [probedDescriptors / 8]byte
+	_     [pageSize - 28]byte
 	// frames is a copy of the child's, which go on growing into the space above this field.
 	frames [framesBytes]byte
 	// arguments has room for all that the kernel takes by default. A child with more stays where it is.
@@ -31,8 +33,10 @@ const (
 	roomBytes   = unsafe.Sizeof(room{})
 	framesBytes = 4 * pageSize
 
-	// longestGap is how many free descriptors in a row are taken for the end of those in use.
+	// longestGap is after how many free descriptors in a row the child asks whether its table has ended.
 	longestGap = 256
+	// probedDescriptors is the kernel's default for the most that a process may have.
+	probedDescriptors = 1 << 20
 
 	sharingFork = sandbox.SharingFork
 )
