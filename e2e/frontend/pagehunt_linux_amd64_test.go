@@ -124,6 +124,7 @@ func (s shop) hunt(b browser, with hands) {
 	b.shows("#setting [role=alert]", "{")
 	b.keys("} <b>cents\r")
 	b.shows("#hits", "8 <b>cents")
+	b.shows("#outcome", "List the messages")
 	with.press("#breakpoints button", "Clear")
 	b.shows("#breakpoints", "None.")
 }
@@ -141,7 +142,7 @@ func TestThePageKeepsTheUsersPlace(t *testing.T) {
 	b.enter("#expression", "o.Quantity * 2")
 	b.shows("#result", "= 12")
 	b.click("a", "Follow admin's steps")
-	b.shows("#hit", "This view follows", "= 12")
+	b.shows("#hit", "This view follows", "= 12", "// CALL", "Quantity = 6") // the box below them is then in its place
 	b.pointAt("#expression", "")
 	b.keys("o.Cust")
 	frame := func() string { return evaluate[string](b, "location.hash.split('frame=')[1]") }

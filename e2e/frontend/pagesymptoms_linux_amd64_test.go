@@ -46,7 +46,7 @@ func TestThePageStartsFromASymptom(t *testing.T) {
 	b.shows("#rate", "from 0.00×")
 	b.fits("clock")
 	s.Do("continue")
-	b.pointAt("#groups button", "pricing")
-	b.pointAt("button", "Snapshot it now")
+	b.click("#groups button", "pricing")
+	b.click("button", "Snapshot it now")
 	b.shows("#stack", "pricing-1", "main.main")
 }
