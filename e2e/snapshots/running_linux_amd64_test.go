@@ -6,7 +6,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -89,13 +88,23 @@ func TestALargeProcessIsCopiedInAPauseOrInPart(t *testing.T) {
 
 func TestARequestWaitsForNoSlowHost(t *testing.T) {
 	t.Parallel()
-	a := startAtlas(t, fleettest.Config{Proxies: true, CoordinatorArgs: []string{"--snapshot-wait", "1s"}}, 0)
+	a := startAtlas(t, fleettest.Config{CoordinatorArgs: []string{"--snapshot-wait", "1s"}}, 0)
 	u := a.Admin
 	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
-	a.Network.Set("h1", fleettest.Conditions{Delay: 1200 * time.Millisecond}) // the caller's
-	has(t, a.ask(8)(), "27c8")
-	a.Network.Heal()
+	askWhileHalted := func(host, city int) string {
+		agent := rig.Must(a.Hosts[host].AgentPID(t.Context()))
+		rig.Halt(t, agent)
+		defer syscall.Kill(agent, syscall.SIGCONT) //nolint:errcheck // its watchdog may have ended it
+		return a.ask(city)()
+	}
+	has(t, askWhileHalted(0, 8), "27c8") // the caller's
 	late := awaitHit(u, b.ID, 0)
+	for late.Note == "" { // the wait is in fleet time, so under the brake it may outlast the agent's replacement
+		equal(t, "a caller's value", u.Print("from", "--hit", late.ID, "--frame", frameOf(u, late.ID, "main.front")), `"c8"`)
+		b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
+		has(t, askWhileHalted(0, 8), "27c8")
+		late = awaitHit(u, b.ID, 0)
+	}
 	has(t, late.Note, "front: not copied, since")
 	equal(t, "its city", u.Print("start.Name", "--hit", late.ID), `"c8"`)
 	frames := rig.Ask[api.Stack](u, "stack", "--hit", late.ID).Frames
@@ -104,10 +113,7 @@ func TestARequestWaitsForNoSlowHost(t *testing.T) {
 	}
 
 	b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
-	agent := rig.Must(a.Hosts[1].AgentPID(t.Context()))
-	rig.Halt(t, agent)
-	has(t, a.ask(7)(), "24c7")
-	_ = syscall.Kill(agent, syscall.SIGCONT) // unless its watchdog has ended it
+	has(t, askWhileHalted(1, 7), "24c7")
 	missed := awaitHit(u, b.ID, 0)
 	equal(t, "the hit", fmt.Sprint(missed.Kind, missed.Kept, missed.LetGo), "capturefalse true")
 	has(t, missed.Note, "it has no snapshot, because")
