@@ -40,3 +40,19 @@ gRPC's messages are printed by reflection, with a limit. Their `String` methods 
 
 `go test ./internal/token/abi -run XXX -bench Picker`, on a shared AMD EPYC: 0.40 µs where a request enters, with ten headers, a query and baggage, and 250 selectors that use its names.
 Later services test nothing. A pass through an armed line still costs its trap, as [a false condition](../docs/performance.md#reading-and-stepping) does. `error` has no trap for a request that succeeds.
+
+`go test ./internal/weave -run XXX -bench Echo -benchtime 20x`, against the plain build, on a busy machine. Each is one run, with an error of about 0.9 points for gRPC and 1.5 for HTTP.
+
+| Build | Empty gRPC call | Empty HTTP call |
+|---|---|---|
+| The last release | −4.0% | −3.7% |
+| With queues and the list of requests | −5.3% | −5.0% |
+| With all of this page too, and nothing armed | −4.9% | −5.0% |
+| The same with `-selectors 250` | −5.5% | −5.5% |
+
+So no cost shows with nothing armed, but the error is too large to prove the aim of 0.5%. The whole has no room left under the limit of 5%.
+
+## A test that failed once
+
+Three logpoints lacked most of their passes. Stalling the agent at random showed the same in one fleet of three: the passes were listed as undecided, since the trap had doubted each one on a connection's goroutine.
+The guess was a circle of stale words that look like contexts, which spent all of a condition's steps. That walk is now bounded. But 16 more fleets without the bound did not fail, so the guess is unproven.
