@@ -25,8 +25,8 @@ func (a atlas) forks() (count int) {
 	return count
 }
 
-func frameOf(u rig.User, hit, function string) string {
-	return fmt.Sprint(slices.IndexFunc(rig.Ask[api.Stack](u, "stack", "--hit", hit).Frames, func(f api.Frame) bool { return f.Function == function }))
+func frontFrame(u rig.User, hit string) string {
+	return fmt.Sprint(slices.IndexFunc(rig.Ask[api.Stack](u, "stack", "--hit", hit).Frames, func(f api.Frame) bool { return f.Function == "main.front" }))
 }
 
 func TestASnapshotNeedsNoPauseAndNoOtherHost(t *testing.T) {
@@ -37,7 +37,7 @@ func TestASnapshotNeedsNoPauseAndNoOtherHost(t *testing.T) {
 	rig.Must(a.Until(t.Context(), func(s api.Status) bool { return s.Hosts[2].Silent }))
 	hit := awaitStored(u, a.take(u, 7, "router", route, "--snapshot"))
 	equal(t, "the hit", fmt.Sprint(hit.Kind, hit.Kept, hit.Note), "snapshottrue")
-	equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frameOf(u, hit.ID, "main.front")), `"c7"`)
+	equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"c7"`)
 	equal(t, "the count of a side call that has ended since", u.Print("main.served.v", "--hit", hit.ID, "--process", "ledger"), "1")
 	equal(t, "whether it says that the fleet was paused", rig.Ask[api.SnapshotList](u, "snapshots").Snapshots[0].Paused, false)
 	equal(t, "whether the audit log has a pause", strings.Contains(u.Do("audit"), " pause "), false)
@@ -73,7 +73,7 @@ func TestALargeProcessIsCopiedInAPauseOrInPart(t *testing.T) {
 	has(t, a.ask(7)(), "24c7")
 	hit := awaitHits(u, b.ID)[0]
 	has(t, hit.Note, "front: only the", "too many to fork unnoticed", "--pause")
-	equal(t, "its request's value", u.Print("r.URL.RawQuery", "--hit", hit.ID, "--frame", frameOf(u, hit.ID, "main.front")), `"from=c7"`)
+	equal(t, "its request's value", u.Print("r.URL.RawQuery", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"from=c7"`)
 	far, err := u.Run(t.Context(), "print", "main.ballast[50][70000]", "--hit", hit.ID, "--process", "front")
 	has(t, fmt.Sprint(far, err), "not captured")
 
@@ -100,7 +100,7 @@ func TestARequestWaitsForNoSlowHost(t *testing.T) {
 	has(t, askWhileHalted(0, 8), "27c8") // the caller's
 	late := awaitHit(u, b.ID, 0)
 	for late.Note == "" { // the wait is in fleet time, so under the brake it may outlast the agent's replacement
-		equal(t, "a caller's value", u.Print("from", "--hit", late.ID, "--frame", frameOf(u, late.ID, "main.front")), `"c8"`)
+		equal(t, "a caller's value", u.Print("from", "--hit", late.ID, "--frame", frontFrame(u, late.ID)), `"c8"`)
 		b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
 		has(t, askWhileHalted(0, 8), "27c8")
 		late = awaitHit(u, b.ID, 0)
@@ -177,7 +177,7 @@ func TestWithTheDefaultWaitASnapshotIsWholeOrSaysWhyNot(t *testing.T) {
 		case hit.Note != "":
 			has(t, hit.Note, "front: not copied, since")
 		default:
-			equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frameOf(u, hit.ID, "main.front")), fmt.Sprintf(`"c%d"`, city))
+			equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), fmt.Sprintf(`"c%d"`, city))
 			if list := rig.Ask[api.SnapshotList](u, "snapshots").Snapshots; !list[len(list)-1].Paused {
 				whole++
 			}
