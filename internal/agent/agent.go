@@ -79,6 +79,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	proc.WakePromptly() // the whole fleet's clock waits for an agent that is late
+	proc.CalmMonitor()
 	proc.CollectSeldom(6 << 20)
 	if err := config.Home.Create(); err != nil {
 		return err

@@ -44,6 +44,7 @@ type member struct {
 
 // Run serves until ctx ends. If a file turns out to be damaged, it starts afresh on the same port.
 func Run(ctx context.Context, config Config) error {
+	proc.CalmMonitor()
 	proc.CollectSeldom(32 << 20)
 	join, err := joinTicket(config)
 	if err != nil {

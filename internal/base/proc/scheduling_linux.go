@@ -25,6 +25,24 @@ func WakePromptly() {
 	scheduleThreads(func(attr *unix.SchedAttr) { attr.Runtime = uint64(shortSlice) })
 }
 
+// monitorSlack is how late Go's monitor thread may wake. That is also how much longer a goroutine may
+// wait for a core while all the others are in system calls.
+const monitorSlack = 400 * time.Microsecond
+
+// CalmMonitor makes Go's monitor thread poll less often. After a system call that follows a quiet spell, that thread wakes
+// every 20 µs, which in a daemon that sleeps between messages is the largest cost. This needs CAP_SYS_NICE, and does nothing without.
+func CalmMonitor() {
+	tasks, err := os.Open("/proc/self/task")
+	if err != nil {
+		return
+	}
+	defer tasks.Close()
+	first, _ := tasks.Readdirnames(2) // in the order in which they began; the monitor is the first that the runtime starts
+	if len(first) == 2 {
+		_ = os.WriteFile("/proc/"+first[1]+"/timerslack_ns", strconv.AppendInt(nil, int64(monitorSlack), 10), 0)
+	}
+}
+
 // Yield makes this process's threads at least so nice. Threads that are made later inherit it.
 func Yield(niceness int32) {
 	scheduleThreads(func(attr *unix.SchedAttr) { attr.Nice = max(attr.Nice, niceness) })
