@@ -25,6 +25,7 @@ type hitService struct {
 	lastHits    atomic.Int64 // when a ring last had hits, in real time
 	copies      *lend.Copies
 	glanceTime  timeShare
+	lastCount   atomic.Uint64 // how many that ring had
 	lacks       lacks
 	ahead       ahead
 	senders     senderCopies

@@ -12,6 +12,9 @@ import (
 // idleScan is how often the rings are read with no bell, in case a process died before it could ring.
 const idleScan = time.Second
 
+// manyHits in one scan of a ring bring the next scan sooner, so that the ring does not fill.
+const manyHits = 128
+
 // watchRings takes hits from the members' rings each time a stub rings the bell.
 func (a *hitService) watchRings() error {
 	defer context.AfterFunc(a.ctx, a.page.Ring)()
@@ -31,6 +34,9 @@ func (a *hitService) watchRings() error {
 		}
 		if began-a.lastHits.Load() < int64(2*trap.HushTime) { // twice, for a thread that was slow to write its hit
 			wait = trap.HushTime
+			if a.lastCount.Load() > manyHits {
+				wait /= 4
+			}
 		}
 		a.page.WaitBell(bell, wait)
 	}
@@ -45,6 +51,7 @@ func (a *hitService) scanRings() (conditional bool) {
 		exited := m.Exited.Load() // read first: if so, the ring has its last hit
 		if m.Traps != nil && m.Traps.Head() > m.Ring.Taken {
 			a.hush(m)
+			a.lastCount.Store(m.Traps.Head() - m.Ring.Taken)
 			for _, hit := range m.Traps.Hits(m.Ring.Taken) {
 				m.Ring.Take(hit.Seq)
 				a.dispatch(m, hit)

@@ -44,14 +44,17 @@ type Outbox struct {
 
 	mu             sync.Mutex // may be taken in a transaction; nothing is taken under it
 	queue          []queuedHit
-	queued         int             // its bytes
-	standingIn     map[string]bool // the hits that have stand-ins, by id
-	expected       map[int]int     // hits that are on their way to a disk, by breakpoint
-	added, written uint64          // hits that have joined the queue, and that have reached a disk
-	lastWrite      hitlog.Stamp    // of this run
-	delivered      uint64          // how many of this run's writes the coordinator has
-	version        uint64          // rises whenever the coordinator's log and this one may have come to differ
-	fleet          string          // whose hits the log is to have
+	queued         int               // its bytes
+	standingIn     map[string]bool   // the hits that have stand-ins, by id
+	expected       map[int]int       // hits that are on their way to a disk, by breakpoint
+	added, written uint64            // hits that have joined the queue, and that have reached a disk
+	urgent         uint64            // the last of those added that must not wait for others
+	flushing       int               // callers that wait for the queue
+	lastUnread     map[int]time.Time // by breakpoint; see mayGather
+	lastWrite      hitlog.Stamp      // of this run
+	delivered      uint64            // how many of this run's writes the coordinator has
+	version        uint64            // rises whenever the coordinator's log and this one may have come to differ
+	fleet          string            // whose hits the log is to have
 }
 
 // A Watcher follows hits from the host's disk to the coordinator's.
@@ -69,6 +72,7 @@ type queuedHit struct {
 
 func Open(db *store.DB, lost *losses.Table) (o *Outbox, err error) {
 	o = &Outbox{db: db, losses: lost, log: hitlog.Log{Limits: KeptHits, Run: hitlog.NewRun()}, expected: map[int]int{}, standingIn: map[string]bool{}, version: 1}
+	o.lastUnread = map[int]time.Time{}
 	o.fleet, err = logNames.Load(db, "fleet")
 	o.noteBacklog()
 	return o, errors.Join(err, o.queueStandIns())
@@ -100,7 +104,12 @@ func (o *Outbox) Add(record hostapi.HitRecord, saved func()) {
 		record = stripped(record, "no disk had room for it, or kept up")
 	}
 	o.added, o.queued = o.added+1, o.queued+bytesOf(&record)
-	if o.queue = append(o.queue, queuedHit{record, saved}); len(o.queue) == 1 {
+	o.queue = append(o.queue, queuedHit{record, saved})
+	wasUrgent := o.urgent > o.written
+	if !o.mayGather(&record, time.Now()) || len(o.queue) >= gatherHits {
+		o.urgent = o.added
+	}
+	if len(o.queue) == 1 || !wasUrgent && o.urgent == o.added {
 		o.Changed.Broadcast()
 	}
 }
@@ -129,6 +138,7 @@ func (o *Outbox) Move(ctx context.Context, records []hostapi.HitRecord, remove f
 
 // Flush waits until the hits that are queued now are on a disk.
 func (o *Outbox) Flush(ctx context.Context) error {
+	defer o.hurry()()
 	var added uint64
 	o.locked(func() { added = o.added })
 	return o.Changed.Until(ctx, func() (done bool) {
@@ -142,13 +152,12 @@ func (o *Outbox) Flush(ctx context.Context) error {
 // A pass then waits in the queue for its verdict: judge is as for JudgeOldest.
 func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool, spare func([]hostapi.HitRecord) error) error {
 	for pace := rate.NewLimiter(writesPerSecond, writeBurst); pace.Wait(ctx) == nil; {
-		var waiting []queuedHit
-		if o.Changed.Until(ctx, func() bool {
-			o.locked(func() { waiting = firstWrite(o.queue) })
-			return len(waiting) > 0
-		}) != nil {
+		if o.Changed.Until(ctx, o.hasQueued) != nil {
 			return nil
 		}
+		o.gather(ctx)
+		var waiting []queuedHit
+		o.locked(func() { waiting = firstWrite(o.queue) })
 		saved := len(waiting)
 		var records []hostapi.HitRecord
 		for _, hit := range waiting {
@@ -178,6 +187,11 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 		o.Changed.Broadcast()
 	}
 	return nil
+}
+
+func (o *Outbox) hasQueued() (some bool) {
+	o.locked(func() { some = len(o.queue) > 0 })
+	return some
 }
 
 // firstLoad returns the hits among the first of a queue, and how many it took. It stops at a pass that has no verdict yet.
@@ -283,6 +297,7 @@ func (o *Outbox) Touch() {
 
 // AwaitExpected waits until the expected hits of some breakpoints are on a disk.
 func (o *Outbox) AwaitExpected(ctx context.Context, match func(breakpoint int) bool) {
+	defer o.hurry()()
 	_ = o.Changed.Until(ctx, func() bool {
 		o.mu.Lock()
 		defer o.mu.Unlock()

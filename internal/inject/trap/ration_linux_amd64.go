@@ -26,7 +26,7 @@ func (p *Process) ForgiveDebt() {
 }
 
 // HushTime is how long Hush lasts.
-const HushTime = 10 * time.Millisecond
+const HushTime = 40 * time.Millisecond
 
 // Hush keeps hits that do not park from ringing the bell. Look for them when it is over.
 func (p *Process) Hush(now int64) {
