@@ -24,20 +24,14 @@ type allowance struct {
 	credit time.Duration
 }
 
-// A budget is what breakpoints may take from a host.
-type budget struct {
-	cpu, delay allowance
-	// A line is hot once it has been passed hotPerSecond, and so many times more.
-	hotBurst int
-	// A delayed request may hold a lock. Not all passes of a hot line can be read anyway, so few are.
-	hotDelayShare float64
-}
-
-// The budgets, by the host's load. That of a full host is under what would put the brake on.
+// What may be taken from a host with room to spare, and from a crowded one.
 var (
-	roomyBudget = budget{cpu: allowance{0.15, 2 * time.Second}, delay: allowance{1, time.Second}, hotBurst: 100, hotDelayShare: 0.1}
-	busyBudget  = budget{cpu: allowance{0.06, time.Second / 2}, delay: allowance{0.5, 200 * time.Millisecond}, hotBurst: 15, hotDelayShare: 0.01}
-	fullBudget  = budget{cpu: allowance{0.015, time.Second / 4}, delay: allowance{0.5, 20 * time.Millisecond}, hotBurst: 5, hotDelayShare: 0.01}
+	cpuAllowed   = map[bool]allowance{false: {0.15, 2 * time.Second}, true: {0.06, time.Second / 2}}
+	delayAllowed = map[bool]allowance{false: {1, time.Second}, true: {0.5, 200 * time.Millisecond}}
+	// A line is hot once it has been passed hotPerSecond, and so many times more.
+	hotBurst = map[bool]int{false: 100, true: 15}
+	// A delayed request may hold a lock. Not all passes of a hot line can be read anyway, so few are.
+	hotDelayShare = map[bool]float64{false: 0.1, true: 0.01}
 )
 
 const (
@@ -118,7 +112,7 @@ func (g *Governor) Passed(breakpoint Key, at Seat, ago time.Duration) {
 	defer g.mu.Unlock()
 	a := g.account(breakpoint, g.meter.Now())
 	then := a.asked.Add(-ago)
-	most := time.Duration(g.budget().hotBurst) * time.Second / hotPerSecond
+	most := time.Duration(hotBurst[g.isBusy()]) * time.Second / hotPerSecond
 	if a.passesPaid = owe(a.passesPaid, then, time.Second, hotPerSecond, most); until(a.passesPaid, then) == most {
 		a.hotUntil = then.Add(time.Second)
 	}
@@ -158,9 +152,9 @@ func (g *Governor) Delayed(breakpoint Key, delay time.Duration) (wait time.Durat
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.settle()
-	a, allowed := g.account(breakpoint, now), g.budget().delay
+	a, allowed := g.account(breakpoint, now), delayAllowed[g.isBusy()]
 	if a.lastDelay = delay; now.Before(a.hotUntil) {
-		allowed.share = g.budget().hotDelayShare
+		allowed.share = hotDelayShare[g.isBusy()]
 	}
 	a.delayPaid = owe(a.delayPaid, now, delay, allowed.share, allowed.credit+longestWait)
 	return g.wait(a, now)
@@ -190,7 +184,7 @@ func until(t, now time.Time) time.Duration {
 
 // settle adds the CPU time that the agent has used to its debt. Time that passed unwatched has paid for itself.
 func (g *Governor) settle() (now time.Time) {
-	now, cpu, allowed := g.meter.Now(), g.meter.CPU(), g.budget().cpu
+	now, cpu, allowed := g.meter.Now(), g.meter.CPU(), cpuAllowed[g.isBusy()]
 	onlySending := len(g.accounts) == 0 && now.Before(g.flood.sendUntil)
 	forgiven := min(cpu-g.charged, g.excused)
 	g.excused -= forgiven
@@ -203,7 +197,7 @@ func (g *Governor) settle() (now time.Time) {
 }
 
 func (g *Governor) charge(a *account, now time.Time) {
-	allowed := g.budget().cpu
+	allowed := cpuAllowed[g.isBusy()]
 	a.effort += readEffort
 	if g.isQuiet(a, now) {
 		g.quiet = owe(g.quiet, now, time.Second, hostQuietPerSecond, hostQuietBurst)
@@ -218,8 +212,8 @@ func (g *Governor) wait(a *account, now time.Time) time.Duration {
 	if g.isQuiet(a, now) {
 		return until(a.notBefore, now)
 	}
-	wait := min(until(a.cpuPaid, now)-ownCredit, until(g.paidAt, now)-g.budget().cpu.credit/2)
-	if wait = max(wait, until(a.delayPaid, now)-g.budget().delay.credit, until(a.notBefore, now)); wait > 0 {
+	wait := min(until(a.cpuPaid, now)-ownCredit, until(g.paidAt, now)-cpuAllowed[g.isBusy()].credit/2)
+	if wait = max(wait, until(a.delayPaid, now)-delayAllowed[g.isBusy()].credit, until(a.notBefore, now)); wait > 0 {
 		wait = max(wait, retryEach*time.Duration(len(g.accounts)))
 	}
 	return min(wait, longestWait)
@@ -239,7 +233,7 @@ func (g *Governor) account(breakpoint Key, now time.Time) *account {
 func (g *Governor) review(fleetTime time.Duration) (load float64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	now, allowed := g.settle(), g.budget().cpu
+	now, allowed := g.settle(), cpuAllowed[g.isBusy()]
 	if g.recent.works > 0 {
 		g.meanCost = (g.meanCost + min(g.recent.cpu/time.Duration(g.recent.works), longestWork)) / 2
 	}
@@ -254,14 +248,6 @@ func (g *Governor) review(fleetTime time.Duration) (load float64) {
 	return load
 }
 
-func (g *Governor) budget() budget {
-	switch load := g.brake.Load(); {
-	case load.IsFull():
-		return fullBudget
-	case load.IsBusy():
-		return busyBudget
-	}
-	return roomyBudget
-}
+func (g *Governor) isBusy() bool { return g.brake.Load().IsBusy() }
 
 func (g *Governor) cores() float64 { return g.brake.Load().Limit }

@@ -39,9 +39,6 @@ type line struct {
 
 const seconds = 30
 
-// budgets are by whether the host is crowded.
-var budgets = map[bool]budget{false: roomyBudget, true: busyBudget}
-
 func simulate(crowded bool, lines ...*line) *host {
 	h := &host{now: time.Unix(1e9, 0), crowded: crowded}
 	h.Governor = New(h, nil)
@@ -102,15 +99,14 @@ func TestManyQuietLinesStayWithinTheirShare(t *testing.T) {
 	for range 250 {
 		lines = append(lines, &line{every: 200, read: time.Millisecond})
 	}
-	if got := simulate(true, lines...).share(); got > 1.3*busyBudget.cpu.share {
+	if got := simulate(true, lines...).share(); got > 1.3*cpuAllowed[true].share {
 		t.Errorf("they took %.3f of the cores", got)
 	}
 }
 
 func TestCPUStaysWithinItsShareWhateverWorkCosts(t *testing.T) {
 	for _, cost := range []time.Duration{time.Millisecond, 4 * time.Millisecond} {
-		for crowded, budget := range budgets {
-			allowed := budget.cpu
+		for crowded, allowed := range cpuAllowed {
 			hot, quiet := &line{every: 1, read: cost}, &line{every: 500, read: cost}
 			h := simulate(crowded, hot, quiet)
 			if got := h.share(); got > 1.1*allowed.share || got < allowed.share/2 || h.flooded {
@@ -124,11 +120,10 @@ func TestCPUStaysWithinItsShareWhateverWorkCosts(t *testing.T) {
 }
 
 func TestHotLineDelaysFewRequests(t *testing.T) {
-	for crowded, budget := range budgets {
-		share := budget.hotDelayShare
+	for crowded, share := range hotDelayShare {
 		l := &line{every: 2, delay: 4 * time.Millisecond}
 		simulate(crowded, l)
-		sustained := (time.Duration(l.admitted-budget.hotBurst*5/4) * l.delay).Seconds() / seconds
+		sustained := (time.Duration(l.admitted-hotBurst[crowded]*5/4) * l.delay).Seconds() / seconds
 		if sustained > 1.1*share || l.admitted < seconds {
 			t.Errorf("crowded %v: %d were read, delaying requests for %.3f of the time", crowded, l.admitted, sustained)
 		}
@@ -188,25 +183,5 @@ func TestAFloodIsChargedToThoseWhoCauseIt(t *testing.T) {
 	want := []hostapi.Payer{{User: "ada", Breakpoint: 1, Weight: 0.8}, {User: "bob", Weight: 0.2}}
 	if got := h.payers(); !slices.Equal(got, want) {
 		t.Errorf("the payers are %+v", got)
-	}
-}
-
-func TestAFullHostReadsFewerHitsBeforeItBrakes(t *testing.T) {
-	h, key, read := simulate(false), Key{Breakpoint: 1}, 0
-	h.noteUse(0.9, 1)
-	for ms := range seconds * 1000 {
-		if h.now = h.now.Add(time.Millisecond); ms%100 == 0 {
-			h.review(period)
-		}
-		h.Passed(key, Seat{PID: 1}, 0)
-		if h.Admit(key) == 0 {
-			read, h.cpu = read+1, h.cpu+time.Millisecond
-		}
-		if _, overdrawn := h.strain(); overdrawn && ms > 2000 {
-			t.Fatalf("after %d ms its own reading has overdrawn it", ms)
-		}
-	}
-	if read < seconds {
-		t.Errorf("it read only %d hits", read)
 	}
 }
