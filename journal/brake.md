@@ -133,3 +133,31 @@ Now `agent/brake` has one `Load`, and one table of which work needs the brake at
 | Who pays for the ramp after a pause? | Whatever stands by then, or else the last cause | |
 
 A hold hides a brake, and a brake hides the breakpoints that wait, since each slows the clock more than the next.
+
+`BenchmarkClockUnderCaptures` sends 400 requests a second ten services deep, on 12 cores of a 32-core AMD EPYC machine, with agents of four cores. Three runs each, in turn:
+
+| The clock's rate | b451e66 | With one owner |
+|---|---|---|
+| One capture on every pass | 0.71, 0.73, 0.66 | 1.00, 1.00, 1.00 |
+| 50 captures and 50 logpoints, each on one pass in a hundred; with the next section's changes | 0.29, 0.28, 0.29 | 1.00, 0.33, 0.90 |
+
+In the runs of 0.33 and 0.90, the machine's own host withheld 46 and 53 s of CPU time. Stolen time counts as use, so the hosts were probably full, but no log shows that.
+
+## Doing less on a full host
+
+Load from outside does not fall under the brake. With `bench/harm --outside --kinds none,capture --length 5s`, a capture is passed 1,800 times a second on two cores that are 75 to 93% busy.
+
+| | Aborts with the capture | In the control | Agents' CPU, ms a second |
+|---|---|---|---|
+| Before, three runs | 2,542; 2,650; 2,376 | 1 in all | 450 to 570 |
+| A flood's hits share writes for 250 ms and scans for 40 ms; Go's monitor thread has timer slack; a full host reads with 1.5% of its cores | 11; 399; 1 | 1 | 220 to 260 |
+| The same, with no brake for a burst, for arming or for a build | 43; 765; 9 | 37 | 210 to 230 |
+| b451e66, four runs | 7,317 in all | 38 | |
+| The second row without the smaller budget, in turn with that (chosen) | 1,894; 90; 441; 0 | 21 | 180 to 250 |
+
+**The control's count is missed.** The two bad runs of the last row began at 91 and 93% busy, and those of the second row at 76 to 85%, so the rows do not show what the smaller budget gains.
+It spared about 20 of 60 reads in a run, and was reverted because it would also cut a short burst's values. The other three changes were not measured apart.
+With load from inside, four runs of a capture and four of a logpoint had 8 aborts, against 3 for b451e66.
+
+What is left is about 0.15 ms for each hit that is only listed: two logs, each with JSON and five keys. An entry for a range of unread hits would remove most of it, but changes the stored format.
+While the horizon is engaged, the guard of TCP timers also took 18% of the daemons' time, as connections piled up.

@@ -83,3 +83,16 @@ so on a crowded host it samples that line thinly, at 10 to 20 hits a second, and
 Later the brake was made quicker on a full host. Then, over 12 rounds at each rate, no capture, logpoint or reader's condition had an abort; the
 control had one, and the last release at 560 a second had them in 12 rounds of 12 with a capture and 5 with a logpoint. But the services then
 used 23% of the cores under a hot capture, against 60% in the control, because the fleet's clock was slowed. With the governor alone they used 51 to 71%.
+
+## A second look at a capture's cost
+
+A profile of `CaptureDelay` had copying at 25%, Go's monitor thread at 18%, its scheduler at 12%, and the logs at 5%.
+The agent and the coordinator now give the monitor thread 400 µs of timer slack, which needs `CAP_SYS_NICE`. Asking only every second caller for its links was built beside that.
+
+| Both together, on 12 cores, in turn | b451e66 | After |
+|---|---|---|
+| CPU for a capture, ms, with the daemons' idle work | 31.1, 37.8, 38.5 | 27.4, 35.8, 37.5 |
+| Its request's delay, median, ms | 7.4, 9.9, 10.5 | 7.2, 10.1, 10.9 |
+
+Only the first pair ran on a quiet machine. The aim was a third of the CPU and half the delay, and both are missed. The second change was dropped, since it was a second way to walk the links for no gain that showed.
+The conclusion above stands: it takes agents that pass the link to each other.

@@ -10,7 +10,7 @@ Found by `TestFirstBreakpointDoesNotSlowSmallHosts`, which failed now and then w
 
 **Wrong guess.** That it would do to leave out the time of niced processes, such as the reader. The cores still read 80%.
 
-**Tests.** That one, and `TestABurstDoesNotKeepAHostFull` and `TestSendingABuildIsNoFlood` in `internal/agent/governor`.
+**Tests.** That one, and `TestABurstDoesNotKeepAHostFull` in `internal/agent/brake`, and `TestSendingABuildIsNoFlood` in `internal/agent/governor`.
 
 **Cost.** A host that has become full in the last 3 s sends a build with no brake. The harm of that was not measured.
 
