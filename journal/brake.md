@@ -127,7 +127,7 @@ Now `agent/brake` has one `Load`, and one table of which work needs the brake at
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| What is the load of a slowed host? | It lies between the reading and the reading divided by the rate, and the last load stands while it is within those | Ten seconds of memory, as before. Once the flood's brake also goes by idle cores, a full host would let go every ten seconds. |
+| What is the load of a slowed host? | It lies between the reading and the reading divided by the rate, and the last load stands while it is within those, for ten seconds at most | No limit, which was built first, so that a full host would not let go every ten seconds. But steady load from outside is within those bounds at any rate, so one burst kept the brake on for as long as hits came. |
 | Who is charged for a flood? | Each user, by passes listed and passes read over the last second, with a read as 50 | Timing each piece of work: a goroutine's CPU time cannot be read, and most of the cost is in shared writes. |
 | Where is lost time added up? | The coordinator samples the lag at each change of the floor or the clock, and charges the growth to the causes that stood | Each cause reporting its own: they overlap, so the sum would exceed the lag. |
 | Who pays for the ramp after a pause? | Whatever stands by then, or else the last cause | |

@@ -39,8 +39,8 @@ func TestABurstDoesNotKeepAHostFull(t *testing.T) {
 func TestASlowedHostOnlyLooksIdle(t *testing.T) {
 	h := &host{cores: 2}
 	h.run(burstTime, 0.85, 1)
-	h.run(time.Minute, 0.3, 0.25)
-	h.run(time.Minute, 0, 0)
+	h.run(loadMemory*2/5, 0.3, 0.25)
+	h.run(loadMemory*2/5, 0, 0)
 	if !h.needs(BurstOfHits) || !h.needs(SendingBuild) {
 		t.Errorf("under the brake and in a pause, its load became %+v", h.Load())
 	}
@@ -119,5 +119,14 @@ func TestShortageGoesByIdleCores(t *testing.T) {
 		if got := (shortage{load.IsFull(), load.IsExhausted(), !load.HasRoom()}); got != c.want {
 			t.Errorf("%+v gave %+v", c, got)
 		}
+	}
+}
+
+// Load from outside reads the same at any rate, so the rate alone would explain it for ever.
+func TestOneBurstDoesNotKeepTheBrakeOn(t *testing.T) {
+	h := &host{cores: 3}
+	h.run(time.Second, 1, 1)
+	if h.run(loadMemory, 0.4, 0.25); h.needs(BurstOfHits) || h.needs(FloodOfHits) {
+		t.Errorf("long after the burst, its load is %+v", h.Load())
 	}
 }

@@ -54,6 +54,8 @@ func (l Load) IsExhausted() bool {
 const (
 	// burstTime outlasts a burst, such as that of starting the services.
 	burstTime = 3 * time.Second
+	// loadMemory is how long a load stands with no reading as high. It may have been a burst, which only the full rate can show.
+	loadMemory = 10 * time.Second
 	// buildsTime outlasts the reading of a first breakpoint's builds, which may itself fill the cores.
 	buildsTime = 10 * time.Second
 )
@@ -61,6 +63,7 @@ const (
 // A gauge turns readings into the load that the host would have with the fleet's clock at its full rate.
 type gauge struct {
 	latest       Load
+	standsUntil  time.Time   // see loadMemory
 	recent       []timedLoad // those of the last burstTime
 	beforeBuilds timedLoad
 }
@@ -72,11 +75,14 @@ type timedLoad struct {
 
 // Sensed takes a reading, and the clock's rate while it was taken. A slowed host only looks idle: its use at
 // the full rate lies between what was read, if all of its load comes from outside the fleet, and that divided
-// by the rate, if none does. So the last load stands for as long as it is within those bounds.
+// by the rate, if none does. So the last load stands while it is within those bounds, up to loadMemory.
 func (g *gauge) Sensed(now time.Time, reading Load, rate float64) {
-	if g.latest.Use*rate <= reading.Use {
-		reading.Use = max(reading.Use, g.latest.Use)
-	} else {
+	switch {
+	case reading.Use >= g.latest.Use, !now.Before(g.standsUntil), reading.IsFull():
+		g.standsUntil = now.Add(loadMemory)
+	case g.latest.Use*rate <= reading.Use:
+		reading.Use = g.latest.Use
+	default:
 		reading.Use /= min(rate, 1)
 	}
 	g.latest = reading
