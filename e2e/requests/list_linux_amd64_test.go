@@ -48,6 +48,10 @@ func TestEachRequestIsListedWhereItWaits(t *testing.T) {
 	if all := o.list(); all.Requests[0].ID != deep.ID || len(all.Cycles)+len(all.Unlisted) > 0 || len(o.list("--older", "1h").Requests) > 0 {
 		t.Errorf("the list is %+v, want the oldest first, none an hour old, and no remark", all)
 	}
+	none := o.Admin.Do("requests", "--older", "1h", "--json")
+	if want := `{"requests":[],"cycles":[],"unlisted":[]}` + "\n"; none != want {
+		t.Errorf("a script gets %q, want %q", none, want)
+	}
 	o.Admin.Refused(`has no members`, "requests", "--group", "cellar")
 	o.Admin.Refused("such as 2s", "requests", "--older", "-1s")
 	if clock := rig.Must(o.Status(t.Context())).Clock; clock.LagSeconds > 0.001 {

@@ -15,9 +15,9 @@ type RequestsRequest struct {
 type RequestList struct {
 	Requests []Request `json:"requests"`
 	// Cycles has the ids of each set of requests that are proven to wait for each other's locks. Each waits for the next.
-	Cycles [][]string `json:"cycles,omitempty"`
+	Cycles [][]string `json:"cycles"`
 	// Unlisted names the hosts and processes whose requests are missing, and says why.
-	Unlisted []Unlisted `json:"unlisted,omitempty"`
+	Unlisted []Unlisted `json:"unlisted"`
 }
 
 // A Request is one that has entered the fleet and has not been answered.

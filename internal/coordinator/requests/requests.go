@@ -61,7 +61,7 @@ func (c *Service) GetRequests(ctx context.Context, request api.RequestsRequest) 
 	for i, root := range found.roots {
 		paths[i] = root.descend()
 	}
-	list := api.RequestList{Requests: []api.Request{}, Unlisted: found.unlisted}
+	list := api.RequestList{Requests: []api.Request{}, Cycles: [][]string{}, Unlisted: append([]api.Unlisted{}, found.unlisted...)}
 	holders := holdersOf(paths, found.took)
 	var innermost []stage
 	for i, p := range paths {

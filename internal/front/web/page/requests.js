@@ -28,7 +28,7 @@ export function requestsView() {
 }
 
 /** @param {RequestList} list */
-function requestTable({ requests, cycles = [], unlisted = [] }) {
+function requestTable({ requests, cycles, unlisted }) {
   const inCycle = new Set(cycles.flat());
   const places = [...Map.groupBy(requests ?? [], (r) => (inCycle.has(r.id) ? r.id : [r.stream, r.group, r.file, r.line, r.state, r.unproven, r.waits_for].join())).values()];
   places.sort(([a], [b]) => Number(Boolean(a.stream)) - Number(Boolean(b.stream))); // streams are old by design
