@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -23,6 +24,9 @@ func TestThePageStartsFromASymptom(t *testing.T) {
 	b.pointAt("#requests button", "Snapshot")
 	b.shows("#source .current", "// CALL")
 	b.shows("#variables", "Quantity: 4")
+	if heading := b.text(".heading"); strings.Contains(heading, "moved on") {
+		t.Errorf("the request is still stuck, but the page says %q", heading)
+	}
 	rig.Check(t, deaf.Close())
 	stuck()
 
@@ -38,6 +42,9 @@ func TestThePageStartsFromASymptom(t *testing.T) {
 	b.pointAt(".tabs a", "Calls")
 	b.pointAt("#calls summary", "GET")
 	b.shows("#calls [open]", "checkout-1 called", "refused")
+	if row := b.text("#calls summary code"); !strings.HasPrefix(row, "GET /") {
+		t.Errorf("a call's row is %q, so a narrow window cuts off its path", row)
+	}
 	b.fits("calls")
 
 	s.Do("pause", "--reason", "a long look")

@@ -8,6 +8,15 @@ import { note } from "./widgets.js";
 const ms = (value) => `${value.toFixed(value < 10 ? 2 : 0)} ms`;
 
 /**
+ * Puts a URL's host last, since a narrow row is cut at its end and most calls differ by their paths.
+ * @param {string} text
+ */
+function operation(text) {
+  const [, method, host, path] = /^(\S+) https?:\/\/([^/?]+)\/?(.*)$/.exec(text) ?? [];
+  return host ? [el("code", "", `${method} /${path}`), el("span", "faint", ` ${host}`)] : el("code", "", text);
+}
+
+/**
  * Draws each call that the request has made as a bar in time. Opening one shows its request and reply.
  * @param {Methods["calls"][1]} list
  */
@@ -21,7 +30,7 @@ export function callTimeline({ calls, notes = [] }) {
   const draw = (call) => el("details", "",
     el("summary", "",
       el("span", { className: "name", title: `${call.operation}, from ${call.process}`, style: { paddingLeft: `${call.depth}ch` } },
-        el("b", "service", call.group), " ", el("code", "", call.operation)),
+        el("b", "service", call.group), " ", operation(call.operation)),
       el("span", "track", el("span", { className: `bar ${call.finished ? "capture" : "paused"}`, style: { marginLeft: share(call.start_ms), width: share(call.duration_ms) } })),
       el("span", "faint", ms(call.duration_ms)),
       el("span", call.finished ? "name" : "name warning", call.finished ? call.status : call.leads_to_hit ? "leads to the hit" : "in flight")),

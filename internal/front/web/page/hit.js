@@ -91,7 +91,7 @@ function situation({ hit, live, running }, name) {
   const now = session.state?.hit;
   const follow = name !== "stop" && now && now.owner === hit?.owner && (live || hit.kind === "stop" && now.kind === "step");
   return [
-    live ? "The request is stopped here. " : "A recording: the request has moved on. ",
+    live ? "The request is stopped here. " : "A recording: it holds up no request. ",
     running && "Other goroutines ran while it was copied, so shared objects may be of different moments. ",
     name === "stop" && "This view follows each step and stop. ",
     follow && el("a", { href: link("stop", "", address().query), onclick: () => { picked.slot = picked.slot.replace(name, "stop"); } }, `Follow ${now.owner}'s steps`),
