@@ -97,9 +97,15 @@ func TestARequestWaitsForNoSlowHost(t *testing.T) {
 		defer syscall.Kill(agent, syscall.SIGCONT) //nolint:errcheck // its watchdog may have ended it
 		return a.ask(city)()
 	}
+	lag := func() float64 { return rig.Must(a.Status(t.Context())).Clock.LagSeconds }
+	lagBefore := lag()
 	has(t, askWhileHalted(0, 8), "27c8") // the caller's
 	late := awaitHit(u, b.ID, 0)
 	for late.Note == "" { // the wait is in fleet time, so under the brake it may outlast the agent's replacement
+		if lag()-lagBefore < 0.1 {
+			t.Fatal("the request waited for its caller's host, though the clock ran")
+		}
+		lagBefore = lag()
 		equal(t, "a caller's value", u.Print("from", "--hit", late.ID, "--frame", frontFrame(u, late.ID)), `"c8"`)
 		b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
 		has(t, askWhileHalted(0, 8), "27c8")

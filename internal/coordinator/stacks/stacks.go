@@ -240,6 +240,9 @@ func (c *Service) GetHits(ctx context.Context, request api.HitsRequest) (api.Hit
 			hit.Note = c.noteOfEnded(ctx, hit.ID)
 		}
 		kept := c.Snapshots.Find(hit.ID)
+		if kept != nil && hit.Kind == api.HitSnapshot { // it may have come from another coordinator after it was given up for lost
+			hit.Note = kept.Moments[0].Hit.Note
+		}
 		hit.Kept = c.Backlog.Find(hit.ID) != nil || MayRead(ctx, kept)
 		hit.Storing, hit.Place = storing[hit.ID] || kept != nil && !c.Blobs.HasStored(kept.Name, kept.Builds()), places[hit.ID]
 	}

@@ -72,6 +72,7 @@ func (c *Service) awaitOutcome(ctx context.Context, hit string) (hostapi.Taken, 
 	if job := c.Floor.JobOf(hit); job != nil {
 		outcome, failure = job.Await(ctx)
 	}
+	c.Snapshots.TakeArrivals(c.Blobs.Arrivals()) // the last leader may have stored it
 	if kept := c.Snapshots.Find(hit); kept != nil {
 		return hostapi.Taken{Kept: true, Note: kept.Moments[0].Hit.Note, LetGo: outcome.LetGo}, nil
 	}
