@@ -91,10 +91,14 @@ func (r relays) wantStop(reply <-chan string) {
 	r.wantDone(reply)
 }
 
+// wantFree wants the horizon lifted, unless a host with busy cores has engaged it for the brake.
 func (r relays) wantFree() {
 	r.T.Helper()
-	if clock := rig.Ask[api.Status](r.ada, "status").Clock; clock.Engaged || clock.StopsOff != "" {
-		r.T.Errorf("the clock is %+v", clock)
+	status := rig.Ask[api.Status](r.ada, "status")
+	brakes := slices.ContainsFunc(status.Costs, func(c api.Cost) bool { return c.Kind == api.CauseBrake })
+	waits := slices.ContainsFunc(status.Costs, func(c api.Cost) bool { return c.Kind == api.CauseWaiting && c.Now })
+	if waits || status.Clock.Engaged && !brakes || status.Clock.StopsOff != "" {
+		r.T.Errorf("the clock is %+v, and the costs are %+v", status.Clock, status.Costs)
 	}
 }
 
@@ -157,6 +161,7 @@ func TestARequestIsServedAndCapturedIfStopsCannotBeHad(t *testing.T) {
 	r.ada.Do("break", "back", "main.work", "--mine")
 	r.awaitFree()
 	r.Network.Isolate(r.Hosts[0].Name)
+	rig.Must(r.Until(t.Context(), func(s api.Status) bool { return !s.Clock.Engaged && s.Clock.StopsOff != "" }))
 	r.wantDone(send(r.back+"/work", fromAda))
 	var hits []api.Hit
 	rig.Until(t, "the hit is listed", func() bool {
