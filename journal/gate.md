@@ -50,3 +50,26 @@ or a pause of 350 ms, and shrinks while the horizon lingers. After 13 s engaged,
 
 With 5% loss, 1 script in 16 had clocks over 2 ms apart a second after a resume on b451e66, and 2 in 16 after these changes, the test's own among them. A lost report and a lost grant had added up to a wait at the ceiling.
 The next grant now leaves after half a period when one has just gone unanswered. The worst of those 16 is then 0.8 ms.
+
+## On Fernhill
+
+`go run ./bench/waiting --rounds 1`, near and with `--far` at three loads, on eight cores each. Old and new took turns three times.
+
+| | b451e66 | With the gate |
+|---|---|---|
+| Far: the clock's rate while 100 `--mine` stops wait | 0.55 to 0.57 | 1.000 in all nine |
+| Requests served in a real second meanwhile, of about 2,080 | 1,129 to 1,152 | 2,051 to 2,070 |
+| CPU ms a second meanwhile: near; far | 130 to 160; 313 to 405 | 63 to 75; 87 to 115 |
+| The same with nothing armed | 33 to 40; 52 to 83 | 20 to 37; 50 to 67 |
+| `break --mine`, median ms: near; far | 5 to 7; 22 to 25 | 6 to 9; 39 to 48 |
+| The first tagged request to its stop, ms: near; far | 48 to 81; 73 to 89 | **81 to 126; 1,660 to 1,868** |
+| Far: the rate while a plain stop waits | 0.56 to 0.57 | 0.53 to 0.57 |
+| Far: the rate in the 6 s after `clear` | 0.76 to 0.77 | **0.63 to 0.65** |
+
+The last row is the price of [short steps](ramp-steps.md#half-a-step), which on this fleet outweighs the shorter ramp.
+
+**Aborts after `clear`.** On 60 machines, ten aborts had come about 4 s after a `clear`. Here no phase of the 24 runs had any, the control included, and clocks were within 1.9 ms while the horizon lifted.
+So they were not reproduced, and these cores had room. Four seconds is about when lifting ends, and the load then rises from 0.57 to 1 within the last 40 ms of a short ramp. That is a guess at their cause.
+
+**A higher rate for a plain stop.** Pacing by the measured jitter, without the period, took the far fleet from 0.57 to 0.64 in one run each. Skew rose from 0.8 to 3.0 ms and CPU by 12%, and the simulated machines gained at most 0.005, so it was reverted.
+Hosts that promise their ceiling were not built. The next grant may be lost, so the ceiling would still rise by at most 14 ms a round, which is 0.82 on that fleet.

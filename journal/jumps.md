@@ -1,0 +1,29 @@
+# Where the largest jumps come from
+
+## The problem
+
+At 600 processes on 32 cores, b451e66 had largest jumps of 3.3, 5.4 and 15.9 ms, where 8092e76 had 1.8 to 4.2. The promise is 5. The first guess was that the clock rises too fast after a thaw.
+
+## What was measured
+
+`go run ./bench --size 600 --rate 2000 --hosts 24 --rounds 0 --pause 100ms`, with a checker that split each jump at its host's held clock.
+
+In three runs of 30 stops on a noisy machine, the worst jumps were 22.7, 17.5 and 9.5 ms. In the 45 that were listed, the part after a real pause was never over 0.9 ms. The rest came **before the hold**:
+that process had taken no sample for 5 to 27 ms when the clock stopped. Those with a larger part after were at waits at the ceiling of 5 to 16 ms, which the checker counts as pauses.
+
+Two runs of 20 stops on a quieter machine also took the longest wait that was under way at a moment with no pause, 80 and 120 ms before each hit.
+
+| The worst of 600 processes, ms | Mean | Most | Over 5 |
+|---|---|---|---|
+| Jump at a pause | 2.3; 2.9 | 4.3; 11.8 | 2 of 40 |
+| Its part after the resume | 1.0; 1.1 | 3.6; 3.1 | none |
+| Wait at a moment with no pause | 0.4 to 1.3 | 12.9; 3.4 | 1 of 80 |
+
+Away from pauses, processes waited up to 30 and 17 ms for a core.
+
+## Conclusion
+
+The guess was wrong. A large jump is a wait for a core that had begun before the hit, and lull cannot take back time that other processes have read. 8092e76 hid a third of each such wait, since its clock ran at 0.60 to 0.67 while armed.
+Nothing was changed. These runs are too few to say whether arming, which comes just before each hit here, makes such waits more common.
+
+Shortening the rise after `continue` from 75 to 28 ms was not built. The part after a resume already reaches 3.6 ms, and a thread would then see 5 ms after a wait of 25 ms, where it now takes 51.
