@@ -161,14 +161,16 @@ func TestARequestIsServedAndCapturedIfStopsCannotBeHad(t *testing.T) {
 	r.ada.Do("break", "back", "main.work", "--mine")
 	r.awaitFree()
 	r.Network.Isolate(r.Hosts[0].Name)
+	r.wantDone(send(r.back+"/work", fromAda)) // it meets a closed gate; if the brake is on, it stops the fleet until that pause lapses
 	rig.Must(r.Until(t.Context(), func(s api.Status) bool { return !s.Clock.Engaged && s.Clock.StopsOff != "" }))
 	r.wantDone(send(r.back+"/work", fromAda))
 	var hits []api.Hit
 	rig.Until(t, "the hit is listed", func() bool {
 		hits = rig.Ask[api.HitList](r.ada, "hits").Hits
-		return len(hits) > 0
+		return len(hits) > 1
 	})
-	if len(hits) != 1 || hits[0].Kind != api.HitCapture || hits[0].Note == "" {
+	isExplained := func(hit api.Hit) bool { return hit.Kind == api.HitCapture && hit.Note != "" }
+	if len(hits) != 2 || !isExplained(hits[0]) && hits[0].Kind != api.HitStop || !isExplained(hits[1]) {
 		t.Errorf("the hits are %+v", hits)
 	}
 }
