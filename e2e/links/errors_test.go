@@ -80,7 +80,7 @@ func checkErrorOrder(f *fleet) {
 		})
 		for _, hit := range hits {
 			got = append(got, hit.Process)
-			if !strings.Contains(hit.Error, "ada for") && (hit.Error != "" || !strings.Contains(hit.Note, "too fast")) {
+			if !strings.Contains(hit.Error, "ada for") {
 				f.t.Errorf("%s: a hit has the error %q, and the note %q", options, hit.Error, hit.Note)
 			}
 		}

@@ -3,8 +3,11 @@
 package links
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,6 +52,8 @@ func (f *fleet) passesOf(breakpoint int) (passes []api.Hit) {
 	return slices.DeleteFunc(passes, func(pass api.Hit) bool { return strings.Contains(pass.Note, api.NoKnownOwner) })
 }
 
+var busyAgent = regexp.MustCompile("too fast|too late|delayed too much|went on before|no copy of it left")
+
 // expect sets two logpoints with one selector: for the requests that meet a condition, and for the rest. The process itself
 // tests both, so the check that it returns needs no pass to have been read. That wants so many passes of the first, and none of the second.
 func (f *fleet) expect(spec api.BreakpointSpec, condition string) (check func(count int)) {
@@ -62,6 +67,11 @@ func (f *fleet) expect(spec api.BreakpointSpec, condition string) (check func(co
 		if len(right) != count || len(wrong) > 0 {
 			f.t.Errorf("%v picked %d requests, want %d, and %d others:\n%+v\n%+v", spec.Picks(), len(right), count, len(wrong), right, wrong)
 		}
+		for _, pass := range right {
+			if _, err := strconv.Atoi(pass.Message); err != nil && !busyAgent.MatchString(pass.Note) {
+				f.t.Errorf("%v has a pass that was not read: %+v", spec.Picks(), pass)
+			}
+		}
 	}
 }
 
@@ -73,37 +83,64 @@ func checkDoors(f *fleet) {
 	checkQuery := f.expect(api.BreakpointSpec{Query: "the user=a&b c"}, fmt.Sprint(hasTerms, " && id < ", first+8))
 	checkBoth := f.expect(api.BreakpointSpec{Baggage: "user=a,b", Header: "zone=north"}, hasTerms)
 	checkInner := f.expect(api.BreakpointSpec{Header: "inner=yes"}, hasTerms)
-	headers := []string{"cookie", "theme=dark; user=ada", "baggage", "other=1, user = a%2Cb;property"}
-	var second http.Protocols
-	second.SetUnencryptedHTTP2(true)
-	addresses := f.addresses("door")
-	for _, door := range []string{"http", "h2", "fast", "fiber"} {
-		for _, sent := range [][]string{headers, {"zone", "north"}} {
-			_, request := f.request(f.t.Context(), "http:a", sent...)
-			if slices.Equal(sent, headers) {
-				request.URL.RawQuery += "&the+user=a%26b+c"
-			}
-			transport := &http.Transport{Protocols: &second}
-			if request.URL.Path = "/"; door != "h2" {
-				request.URL.Host, transport.Protocols = addresses[door], nil
-			}
-			response, err := transport.RoundTrip(request)
-			rig.Check(f.t, err)
-			response.Body.Close()
-			transport.CloseIdleConnections()
+	for _, door := range doors {
+		rig.Check(f.t, f.enter(door, true))
+		if door != "grpc" {
+			rig.Check(f.t, f.enter(door, false))
 		}
 	}
-	conn := rig.Must(grpc.NewClient(addresses["grpc"], grpc.WithTransportCredentials(insecure.NewCredentials())))
-	defer conn.Close()
-	job := wrapperspb.String(fmt.Sprint(f.lastID.Add(1), "/grpc:a"))
-	rig.Check(f.t, conn.Invoke(metadata.AppendToOutgoingContext(f.t.Context(), headers...), "/Relay/Do", job, job))
-
 	checkHeader(5)
 	checkBaggage(5)
 	checkQuery(4)
 	checkBoth(0)
 	checkInner(0)
 	f.Admin.Refused("NAME=VALUE", "break", "relay", "main.leaf", "--header", "Customer: a=b")
+}
+
+// A stop is never left unread, so this shows that each kind of selector gives a hit at each door, and for which request.
+func checkStopsAtDoors(f *fleet) {
+	for option, reach := range map[string]int{"--header=Cookie=user=ada": 5, "--baggage=user=a,b": 5, "--query=the user=a&b c": 4} {
+		f.Admin.Do("break", "relay", "main.leaf", option)
+		for _, door := range doors[:reach] {
+			result, want := make(chan error, 1), fmt.Sprint(f.lastID.Load()+2)
+			go func() { result <- errors.Join(f.enter(door, false), f.enter(door, true)) }()
+			f.Admin.Wait()
+			if got := f.Admin.Print("id"); got != want {
+				f.t.Fatalf("%s at %s stopped request %s, want %s", option, door, got, want)
+			}
+			f.resume()
+			rig.Check(f.t, <-result)
+		}
+		f.Admin.Finish()
+	}
+}
+
+var doors = []string{"http", "h2", "fast", "fiber", "grpc"}
+
+// enter sends a request to one of the first service's servers.
+func (f *fleet) enter(door string, hasTerms bool) error {
+	headers, query := []string{"zone", "north"}, ""
+	if hasTerms {
+		headers, query = []string{"cookie", "theme=dark; user=ada", "baggage", "other=1, user = a%2Cb;property"}, "&the+user=a%26b+c"
+	}
+	address := f.addresses("door")[door]
+	if door == "grpc" {
+		conn := rig.Must(grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials())))
+		defer conn.Close()
+		job := wrapperspb.String(fmt.Sprint(f.lastID.Add(1), "/grpc:a"))
+		return conn.Invoke(metadata.AppendToOutgoingContext(f.t.Context(), headers...), "/Relay/Do", job, job)
+	}
+	_, request := f.request(f.t.Context(), "http:a", headers...)
+	request.URL.Host, request.URL.Path, request.URL.RawQuery = cmp.Or(address, f.door), "/", request.URL.RawQuery+query
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetHTTP1(door != "h2")
+	transport.Protocols.SetUnencryptedHTTP2(door == "h2")
+	defer transport.CloseIdleConnections()
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
 }
 
 // Several selectors and a tag share one request. Past the token's room a pass is counted as undecided, and never missed in silence.

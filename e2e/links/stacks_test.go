@@ -47,7 +47,7 @@ func TestLinks(t *testing.T) {
 	}{
 		{"stops", checkStops}, {"senders", checkSenders}, {"mine", checkMine}, {"captures", checkCaptures}, {"state", checkTraceState},
 		{"pools", checkPools}, {"sizes", checkSizes}, {"chores", checkChores}, {"steps", checkSteps},
-		{"picks", checkPicks}, {"doors", checkDoors}, {"crowded", checkCrowdedPicks}, {"picks-under-load", checkPicksUnderLoad},
+		{"picks", checkPicks}, {"doors", checkDoors}, {"stops-at-doors", checkStopsAtDoors}, {"crowded", checkCrowdedPicks}, {"picks-under-load", checkPicksUnderLoad},
 		{"errors", checkErrors}, {"error-order", checkErrorOrder}, {"calls", checkCalls}, {"changes", checkChanges},
 		{"load", checkUnderLoad}, // last, since it kills services
 	} {

@@ -66,7 +66,7 @@ func lullPrint(to []byte, v reflect.Value, depth int) []byte {
 		to = append(to, '{')
 		for i := 0; i < v.NumField() && hasRoom(); i++ {
 			field := v.Type().Field(i)
-			if field.PkgPath == "" {
+			if field.PkgPath == "" && field.Tag.Get("json") != "-" { // older generators tag their own exported fields so
 				to, comma = lullPrint(append(to, comma+field.Name+": "...), v.Field(i), depth+1), ", "
 			}
 		}
