@@ -36,6 +36,20 @@ Each round made several changes, but mostly only one for each wait.
 In round 4 the machine was quieter too: the first breakpoint, which had not changed, fell to 149; 311. So that row overstates its gain.
 [Performance](../docs/performance.md#what-an-engineer-waits-for) has the result, measured in turn with the last release.
 
+On the four busy threads, three runs of each in turn gave these ranges.
+
+| | Near: limit | b451e66 | After | Far: limit | b451e66 | After |
+|---|---|---|---|---|---|---|
+| First breakpoint | 63 | 471 to 521 | 414 to 516 | 96 | 931 to 991 | 319 to 560 |
+| First stack | 5.5 | 65 to 80 | 125 to 584 | 15 | 112 to 126 | 1,703 to 1,711 |
+| Stack, connected | 5.5 | 33 to 41 | 31 to 34 | 15 | 72 to 74 | 47 to 50 |
+| Stack, by one command | 5.5 | 36 to 44 | 33 to 41 | 15 | 73 to 88 | 53 to 72 |
+| Stack, by two commands | 9.1 | 44 to 52 | 45 to 49 | 25 | 76 to 91 | 56 to 72 |
+| `next` | 0.7 | 8.2 to 9.6 | 4.3 to 4.7 | 4.7 | 35 to 41 | 8.7 to 9.4 |
+| `next` and its stack | 1.0 | 24 to 30 | 8.6 to 9.2 | 5.1 | 91 to 96 | 18 to 20 |
+| `next`, by a command | 4.5 | 16 to 23 | 17 to 23 | 8.6 | 50 to 56 | 23 to 28 |
+| Remote step | 3.4 | 29 to 35 | 22 to 24 | 27 | 155 to 163 | 64 to 69 |
+
 ## What failed
 
 - **Lifting the pace of a build** gained nothing by itself on four busy threads, where the transfer was bound by CPU. The pace alone allows no less than 130 ms for Fernhill's binary, so it stayed lifted.
