@@ -18,7 +18,7 @@ func reopenPort() {
 	bufio.NewScanner(os.Stdin).Scan()
 	listener, _ := net.Listen("unix", fmt.Sprint("@commander-", os.Getpid(), "-", time.Now().UnixNano()))
 	raw, _ := listener.(*net.UnixListener).SyscallConn()
-	raw.Control(func(fd uintptr) {
+	_ = raw.Control(func(fd uintptr) {
 		if err := syscall.Dup3(int(fd), farDescriptor, syscall.O_CLOEXEC); err != nil {
 			panic(err)
 		}
