@@ -35,6 +35,10 @@ Requests are counted outside pauses. On full cores, a pause is also what makes r
 With that, two overloaded runs on five busy threads were clean, with 59 and 60 whole at a rate of 0.22 to 0.24. The cause of the 650 ms gap was not found.
 Two suspects were removed at the same time, and neither was measured by itself: every waiting fork read its cgroup's files ten times a second, and a host copied all its forks at once.
 
+**That did not cure it.** Three later overloaded runs on eight threads, after a change to how a host judges itself full, had rates of 0.87, 0.85 and 1.00, so few of their snapshots can have paused.
+They had 55, 47 and 60 whole, and gaps of 659, 177 and 46 ms. The first had aborts. The machine's cores waited 147, 104 and 38 s in all for its host, so that is a suspect too, but the earlier abort came with almost no such wait.
+No control with no snapshots was run. Why the fallback stayed off is not known; it should go by snapshots that come late, and not by that judgement.
+
 ## What a fork costs
 
 `BenchmarkGlance` in `inject/freeze`, on a busy virtual machine. This sets the limit of 96 MiB.
