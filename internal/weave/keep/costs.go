@@ -140,9 +140,12 @@ func (c *costs) ofCall(call *ast.CallExpr) int {
 
 // mayInline errs toward true for a function of another package.
 func (c *costs) mayInline(call *ast.CallExpr) bool {
+	if !isKnown(c.TypeOf(call.Fun)) { // as when the export data is of a newer Go
+		return true
+	}
 	callee := typeutil.StaticCallee(c.Info, call)
 	if callee == nil { // the compiler follows a literal to its call if one variable holds it
-		return is[*ast.Ident](call.Fun) && !c.Types[call.Fun].IsBuiltin() && isKnown(c.TypeOf(call.Fun))
+		return is[*ast.Ident](call.Fun) && !c.Types[call.Fun].IsBuiltin()
 	}
 	fn, isOwn := c.declared[callee.Pos()]
 	return !isOwn || c.within(fn).ofFunction(fn.FuncDecl) <= inlineBudget
