@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"go/token"
 	"go/types"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -54,16 +55,24 @@ func (c *importConfig) importer(positions *token.FileSet) types.Importer {
 			return nil, err
 		}
 		defer file.Close()
-		data, err := gcexportdata.NewReader(file) //nolint:staticcheck // nothing else reads the archives of several releases
+		section, err := gcexportdata.NewReader(file) //nolint:staticcheck // nothing else reads the archives of several releases
 		if err != nil {
 			return nil, err
+		}
+		data, err := io.ReadAll(section)
+		if err != nil {
+			return nil, err
+		}
+		// Go 1.28 labels the unified format as private to the compiler. The data has its own version, which the library checks.
+		if bytes.HasPrefix(data, []byte("p")) {
+			data[0] = 'u'
 		}
 		defer func() { // as on the data of a newer Go
 			if failure := recover(); failure != nil {
 				err = fmt.Errorf("read the export data of %s: %v", path, failure)
 			}
 		}()
-		return gcexportdata.Read(data, positions, packages, path)
+		return gcexportdata.Read(bytes.NewReader(data), positions, packages, path)
 	})
 }
 
