@@ -55,4 +55,5 @@ So no cost shows with nothing armed, but the error is too large to prove the aim
 ## A test that failed once
 
 Three logpoints lacked most of their passes. Stalling the agent at random showed the same in one fleet of three: the passes were listed as undecided, since the trap had doubted each one on a connection's goroutine.
-The guess was a circle of stale words that look like contexts, which spent all of a condition's steps. That walk is now bounded. But 16 more fleets without the bound did not fail, so the guess is unproven.
+The guess was a circle of stale words that look like contexts, which spent all of a condition's steps. But 16 more fleets did not fail, so the guess is unproven.
+Bounding that walk was tried and undone: a true context that was deeper than the bound was then taken for nobody's, and `--mine` listed a stranger's passes.

@@ -81,20 +81,16 @@ func mayBeContexts(exe *elf.File, table *cond.Expr) *cond.Expr {
 	})
 }
 
-// requestIn is token.RequestIn. What only looks like a context may lead round in a circle, so the walk counts its depth, above the bits of the address.
+// requestIn is token.RequestIn, with the condition's steps as its limit. Once they are spent, the whole search fails.
 func requestIn(context *cond.Expr) *cond.Expr {
 	isCarrier := func(context *cond.Expr) *cond.Expr {
 		return cond.Equal(cond.BitXor(wordAt(context, 2*wordBytes), wordAt(context, 3*wordBytes)), cond.Const(abi.LullSeal))
 	}
-	const level = 1 << goruntime.AddressBits
-	addressIn := func(word *cond.Expr) *cond.Expr { return cond.BitAnd(word, cond.Const(level-1)) }
-	last := cond.Follow(context, func(counted *cond.Expr) *cond.Expr {
-		context, mayGoOn := addressIn(counted), cond.Less(counted, cond.Const((abi.LullMaxContextDepth-1)*level), false)
-		hasParent := cond.And(mayGoOn, cond.And(wordAt(context, 0), cond.And(cond.Not(isCarrier(context)), wordAt(context, wordBytes))))
-		deeper := cond.Offset(cond.Sub(counted, context), level)
-		return cond.If(hasParent, cond.Add(deeper, addressIn(wordAt(context, wordBytes))), cond.Const(0))
+	last := cond.Follow(context, func(context *cond.Expr) *cond.Expr {
+		hasParent := cond.And(wordAt(context, 0), cond.Not(isCarrier(context)))
+		return cond.If(hasParent, wordAt(context, wordBytes), cond.Const(0))
 	})
-	return cond.Let(addressIn(last), func(last *cond.Expr) *cond.Expr {
+	return cond.Let(last, func(last *cond.Expr) *cond.Expr {
 		return cond.If(cond.And(wordAt(last, 0), isCarrier(last)), wordAt(last, 3*wordBytes), cond.Const(0))
 	})
 }
