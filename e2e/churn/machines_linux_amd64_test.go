@@ -69,7 +69,8 @@ func newSite(t *testing.T, coordinatorArgs ...string) *site {
 	})
 	s.hub = s.boot("hub")
 	s.admin = rig.User{Client: s.hub.Client, T: t}
-	s.shell(s.hub, "ip link add switch type bridge && ip address add 10.9.0.100/24 dev switch && ip link set switch up")
+	// A bridge with no hardware address of its own borrows a port's. Losing that port would then cut off every host until its ARP entry expired.
+	s.shell(s.hub, "ip link add switch address 02:77:00:00:00:01 type bridge && ip address add 10.9.0.100/24 dev switch && ip link set switch up")
 	s.startCoordinator(coordinatorArgs...)
 	for n := 1; n <= 4; n++ {
 		if s.victim = s.addHost(n); n <= 2 {
