@@ -66,3 +66,8 @@ On the four busy threads, three runs of each in turn gave these ranges.
 | A command | 229 packages initialise, none for over 0.5 ms, and the first handshake takes 2 to 4 ms | A small client binary |
 | A remote step | Every host thaws and freezes, and the callee asks twice | Send the course with the warning that the fleet will run |
 | The first breakpoint | The transfer, the inflating and the roots come one after another | Send the DWARF first, or fetch builds slowly beforehand |
+
+## Undone: the unpaced first build
+
+Change 1 showed no gain by itself. `TestCrowd` then had an election at about the time of its first breakpoints, in 1 run of 26. The cause was not found, but pacing protects services at just that moment, so the change was reverted.
+The figures for the first breakpoint were measured with it.

@@ -25,9 +25,6 @@ const (
 	spareBytes = 1 << 30
 	// fetchBytesPerSecond keeps the host that sends a build to about a fifth of a core.
 	fetchBytesPerSecond = 200 << 20
-	// hurriedBytes come with no such limit, since someone waits for the first build of a breakpoint. The fleet
-	// regains that allowance at hurriedBytesPerSecond, so the many builds that follow the first are paced.
-	hurriedBytes, hurriedBytesPerSecond = 64 << 20, 1 << 20
 	// memory is how long a host is taken to have a build, with no word of it.
 	memory = time.Minute
 	// fetchAgain is the time between attempts at a build that stored hits need.
@@ -40,7 +37,6 @@ type Library struct {
 	store    *builds.Store
 	census   func() Census
 	fetching singleflight.Group
-	hurried  *rate.Limiter
 	// Copies, if it is set before the first call, has the other coordinators' copies.
 	Copies Copies
 
@@ -216,9 +212,7 @@ func (l *Library) fetch(build target.BuildID) (path string, err error) {
 		if err := l.fromHolders(build, func(agent *rpc.Client) error {
 			return l.store.Put(build, func(file *os.File) error {
 				return builds.Fetch(l.ctx, build, file, func(ctx context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
-					if !l.hurried.AllowN(time.Now(), hostapi.BuildPartBytes) {
-						_ = pace.WaitN(ctx, hostapi.BuildPartBytes) // the call sees the end of ctx
-					}
+					_ = pace.WaitN(ctx, hostapi.BuildPartBytes) // the call sees the end of ctx
 					return hostapi.GetBuild.Call(ctx, agent, request)
 				})
 			})

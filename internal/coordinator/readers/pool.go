@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
@@ -48,10 +46,7 @@ type reader struct {
 
 // New returns a pool with no readers, which keeps binaries in a store.
 func New(ctx context.Context, store *builds.Store, census func() Census) *Pool {
-	return &Pool{Library: &Library{
-		ctx: ctx, store: store, census: census, hurried: rate.NewLimiter(hurriedBytesPerSecond, hurriedBytes),
-		holders: map[target.BuildID]holding{}, wanted: map[target.BuildID]time.Time{},
-	}}
+	return &Pool{Library: &Library{ctx: ctx, store: store, census: census, holders: map[target.BuildID]holding{}, wanted: map[target.BuildID]time.Time{}}}
 }
 
 // Join serves readerapi.Join, for a call from a network address.
