@@ -15,6 +15,8 @@ import (
 	"lull.example/fernhill/internal/record"
 )
 
+var errNoticed = errors.New("the services noticed something")
+
 func recordsFlag(flags *flag.FlagSet) *string {
 	return flags.String("records", "records", "the `folder` with one run's record; it is searched at any depth")
 }
@@ -23,6 +25,7 @@ func checkCommand(flags *flag.FlagSet) func(context.Context) error {
 	var o check.Options
 	records := recordsFlag(flags)
 	asJSON := flags.Bool("json", false, "print one JSON object")
+	phases := flags.String("phases", "", "print a row for each line of this `file`, which has a phase's --since, its --until and its name")
 	flags.BoolVar(&o.Processes, "processes", false, "list when each process stopped and resumed in each pause")
 	flags.Int64Var(&o.Since, "since", 0, "ignore what came before this Unix time, in `nanoseconds`")
 	flags.Int64Var(&o.Until, "until", 0, "ignore what came after this Unix time, in `nanoseconds`")
@@ -32,6 +35,9 @@ func checkCommand(flags *flag.FlagSet) func(context.Context) error {
 		processes, err := record.ReadAll(*records)
 		if err != nil {
 			return fmt.Errorf("read the record (--records names its folder): %w", err)
+		}
+		if *phases != "" {
+			return checkPhases(processes, *phases, o)
 		}
 		report, err := check.Run(processes, o)
 		if err != nil {
@@ -43,10 +49,27 @@ func checkCommand(flags *flag.FlagSet) func(context.Context) error {
 			return err
 		}
 		if !report.Clean {
-			return errors.New("the services noticed something")
+			return errNoticed
 		}
 		return nil
 	}
+}
+
+func checkPhases(processes []*record.Process, path string, o check.Options) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	phases, err := check.ParsePhases(string(text))
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	phases.Check(processes, o)
+	phases.Print(os.Stdout)
+	if !phases.Clean() {
+		return errNoticed
+	}
+	return nil
 }
 
 func waitCommand(flags *flag.FlagSet) func(context.Context) error {

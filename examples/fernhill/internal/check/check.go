@@ -28,8 +28,28 @@ func (w window) contains(real int64) bool { return w.from <= real && real <= w.t
 
 // Run checks the records. It rewrites their real times to one time line.
 func Run(processes []*record.Process, o Options) (*Report, error) {
-	r := &Report{Problems: []string{}, Pauses: []Pause{}, Joiners: []Join{}, Leaders: map[string]string{}}
-	r.SurveyError, r.Unsurveyed = align(processes)
+	return newTimeline(processes).check(o)
+}
+
+// A timeline is the records, with their real times rewritten to the reference machine's.
+type timeline struct {
+	processes   []*record.Process
+	surveyError Millis
+	unsurveyed  int
+}
+
+func newTimeline(processes []*record.Process) timeline {
+	surveyError, unsurveyed := align(processes)
+	return timeline{processes, surveyError, unsurveyed}
+}
+
+// check changes nothing, so several can run at once.
+func (t timeline) check(o Options) (*Report, error) {
+	processes := t.processes
+	r := &Report{
+		Problems: []string{}, Pauses: []Pause{}, Joiners: []Join{}, Leaders: map[string]string{}, HostGaps: map[string]HostGaps{},
+		SurveyError: t.surveyError, Unsurveyed: t.unsurveyed,
+	}
 	w, err := steadyWindow(processes)
 	if err != nil {
 		return nil, err

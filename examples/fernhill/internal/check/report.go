@@ -55,8 +55,16 @@ type Report struct {
 	OtherGaps   Spread  `json:"gaps_elsewhere"`    // ordinary scheduling
 	Pauses      []Pause `json:"pauses"`
 	Joiners     []Join  `json:"joiners"`
+	// HostGaps is by the host's name.
+	HostGaps map[string]HostGaps `json:"gaps_by_host"`
 
 	worstJump gap
+}
+
+// HostGaps are the longest gaps of one host's processes.
+type HostGaps struct {
+	Jump      Millis `json:"jump_ms"`      // across a pause
+	Elsewhere Millis `json:"elsewhere_ms"` // away from any pause
 }
 
 // A Pause is a stretch of real time in which no process ran.
