@@ -56,7 +56,7 @@ func main() {
 	flag.Parse()
 
 	chosen, known := shapes[*fleet]
-	if !known || flag.NArg() > 0 || o.users < 1 || o.rounds < 1 || o.loseHost && chosen.FarDelay == 0 {
+	if !known || flag.NArg() > 0 || o.users < 1 || o.rounds < 1 || o.loseHost && (chosen.FarDelay == 0 || o.Remote.Home != "") {
 		log.Fatal("give a known --fleet, at least one user and one round, and no arguments: see -h")
 	}
 	o.Shape, o.Rate, o.period = chosen.Shape, cmp.Or(o.Rate, chosen.rate), cmp.Or(o.period, chosen.period)
@@ -74,11 +74,15 @@ func (o options) run(ctx context.Context, fleet *stage.Stage) error {
 	if err != nil {
 		return err
 	}
+	if fleet.IsRemote() {
+		r.print(os.Stdout, nil)
+		return fleet.LogPhase("the crowd", r.began, r.ended)
+	}
 	verdict, err := fleet.Judge(ctx, r.began, r.ended)
 	if err != nil {
 		return err
 	}
-	r.print(os.Stdout, verdict)
+	r.print(os.Stdout, &verdict)
 	if !verdict.Clean {
 		return stage.ErrNoticed
 	}

@@ -12,8 +12,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"lull.example/lull/bench/stage"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
@@ -95,33 +93,12 @@ func readMeters(ctx context.Context, fleet *stage.Stage) (meters, error) {
 	if err != nil {
 		return meters{}, err
 	}
-	daemons := map[int]string{fleet.Coordinator.Pid: "coordinator"}
-	for _, reader := range status.Readers {
-		daemons[reader.PID] = "readers"
-	}
-	for _, host := range fleet.Hosts {
-		pid, err := host.AgentPID(ctx)
-		if err != nil {
-			return meters{}, err
-		}
-		daemons[pid] = "agents"
-	}
-	m := meters{status.Clock.LagSeconds, map[string]float64{}}
-	for pid, kind := range daemons {
-		process, err := procfs.NewProc(pid)
-		if err != nil {
-			return m, err
-		}
-		stat, err := process.Stat()
-		if err != nil {
-			return m, err
-		}
-		m.cpu[kind] += stat.CPUTime()
-	}
-	return m, nil
+	cpu, err := fleet.DaemonsCPU(ctx)
+	return meters{status.Clock.LagSeconds, cpu}, err
 }
 
-func (r *result) print(out io.Writer, verdict fleettest.Verdict) {
+// print has no verdict for a fleet on other machines.
+func (r *result) print(out io.Writer, verdict *fleettest.Verdict) {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer w.Flush()
 	count, flaws := float64(len(r.attempts)), map[string]int{}
@@ -160,12 +137,15 @@ func (r *result) print(out io.Writer, verdict fleettest.Verdict) {
 	spread("the fleet was held", func(a attempt) time.Duration {
 		return time.Duration(r.stored[a.hit].HeldMS * float64(time.Millisecond))
 	})
+	fmt.Fprintf(w, "disk for a snapshot\t%.1f MB\n", float64(bytes)/1e6/count)
+	if verdict == nil {
+		return
+	}
 	took := r.ended.Sub(r.began).Seconds()
 	rate := 1 - r.lost/took
 	fmt.Fprintf(w, "clock rate\t%.2f over %.0f s, with %.0f requests a real second outside pauses\n", rate, took, verdict.RequestRate)
 	fmt.Fprintf(w, "CPU for a snapshot\t%.0f ms: agents %.0f, readers %.0f, coordinator %.0f\n",
 		1000*(r.cpu["agents"]+r.cpu["readers"]+r.cpu["coordinator"])/count, 1000*r.cpu["agents"]/count, 1000*r.cpu["readers"]/count, 1000*r.cpu["coordinator"]/count)
-	fmt.Fprintf(w, "disk for a snapshot\t%.1f MB\n", float64(bytes)/1e6/count)
 	fmt.Fprintf(w, "checker\tclean: %v; worst skew %.1f ms; largest jump %.1f ms, and gap away from pauses %.1f ms %.300q\n",
 		verdict.Clean, verdict.WorstSkew, verdict.Jumps.Max, verdict.OtherGaps.Max, verdict.Problems)
 }

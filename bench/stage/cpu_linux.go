@@ -7,7 +7,11 @@ import (
 )
 
 // DaemonsCPU returns the seconds of CPU time so far of the "coordinator", the "readers" and the "agents".
+// It is empty for a fleet on other machines.
 func (s *Stage) DaemonsCPU(ctx context.Context) (map[string]float64, error) {
+	if s.IsRemote() {
+		return map[string]float64{}, nil
+	}
 	status, err := s.Status(ctx)
 	if err != nil {
 		return nil, err

@@ -40,7 +40,7 @@ func (s *Stage) findGateway(ctx context.Context) (string, error) {
 // SendFreight sends a user's request down fleettest.FreightRoute, and waits for the reply.
 func (s *Stage) SendFreight(ctx context.Context, user string, order int) error {
 	body := fmt.Sprintf(`{"ID":%d,"Customer":%q,"Lane":1,"Weight":5,"Unit":"kg"}`, order, user)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+s.gateway+"/Freight", strings.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+s.gateways[order%len(s.gateways)]+"/Freight", strings.NewReader(body))
 	if err != nil {
 		return err
 	}

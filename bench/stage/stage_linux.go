@@ -37,6 +37,7 @@ type Options struct {
 	Size, Rate int
 	AgentArgs  []string
 	Keep       bool
+	Remote     Remote
 }
 
 // AddFlags defines the flags that all benchmarks have.
@@ -46,6 +47,7 @@ func (o *Options) AddFlags() {
 	flag.IntVar(&o.Size, "size", 25, "Fernhill's size, in processes")
 	flag.IntVar(&o.Rate, "rate", 0, "front-door requests a second (default: follows from the size and the kind of fleet)")
 	flag.BoolVar(&o.Keep, "keep", false, "keep the fleet's logs and record")
+	o.Remote.addFlags()
 }
 
 // A Stage is a running fleet.
@@ -53,11 +55,15 @@ type Stage struct {
 	*fleettest.Fleet
 	Fernhill fleettest.Fernhill
 	Admin    *rpc.Client
-	gateway  string
+	gateways []string
+	remote   Remote
 }
 
-// Run starts a fleet, calls measure, and removes all that it made.
+// Run starts a fleet, calls measure, and removes all that it made. With a Remote, it starts and removes nothing.
 func Run(ctx context.Context, o Options, measure func(*Stage) error) error {
+	if o.Remote != (Remote{}) {
+		return o.Remote.drive(o.Lull, measure)
+	}
 	builds, err := os.MkdirTemp("", "lull-bench")
 	if err != nil {
 		return err
@@ -86,10 +92,11 @@ func Run(ctx context.Context, o Options, measure func(*Stage) error) error {
 	if err != nil {
 		return err
 	}
-	s.gateway, err = s.findGateway(ctx)
+	gateway, err := s.findGateway(ctx)
 	if err != nil {
 		return err
 	}
+	s.gateways = []string{gateway}
 	return measure(s)
 }
 
@@ -131,6 +138,9 @@ var ErrNoticed = errors.New("the services noticed something")
 
 // Judge ends the fleet, and checks the services' record between two moments.
 func (s *Stage) Judge(ctx context.Context, began, ended fleettest.Moment) (fleettest.Verdict, error) {
+	if s.IsRemote() {
+		return fleettest.Verdict{}, errors.New("the services' record is on other machines, so this benchmark cannot judge it")
+	}
 	err := fleettest.Sleep(ctx, time.Second) // so that the record reaches past the end
 	if err != nil {
 		return fleettest.Verdict{}, err

@@ -1,6 +1,7 @@
 // Waiting measures what stopping breakpoints cost Fernhill while nothing hits them, and just after they are cleared.
+// It does the same for a capture that one request in fifty passes.
 //
-// Each round has four phases of one length, of which the first is the control. A last request shows that the stops were real.
+// Each round has six phases of one length, of which the first is the control. A last request shows that the stops were real.
 //
 //	go run ./bench/waiting [--far] [--rounds 3] [--phase 6s] [--lull BINARY]
 package main
@@ -104,6 +105,8 @@ var phases = []phase{
 	{"100 --mine stops wait", (*run).breakForEach},
 	{"a plain stop waits", (*run).breakForAll},
 	{"just after clear", (*run).clear},
+	{"a capture is passed", (*run).capture},
+	{"just after the capture", (*run).clear},
 }
 
 func (r *run) breakForEach(ctx context.Context) error {
@@ -126,6 +129,11 @@ func (r *run) breakForAll(ctx context.Context) error {
 		}
 	}
 	_, err := api.Break.Call(ctx, r.stage.Admin, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Condition: "parcel.Lane < 0"})
+	return err
+}
+
+func (r *run) capture(ctx context.Context) error {
+	_, err := api.Break.Call(ctx, r.stage.Admin, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Capture: true})
 	return err
 }
 

@@ -39,6 +39,11 @@ func (r *run) enter(ctx context.Context, p phase) error {
 
 // report ends the fleet, and prints what the services' own record has for each phase.
 func (r *run) report(ctx context.Context, out io.Writer) error {
+	breaks := fleettest.SpreadOf(r.breaks)
+	fmt.Fprintf(out, "break --mine: median %.1f, worst %.0f ms; a tagged request to its stop: %d ms\n", breaks.Median, breaks.Max, r.toStop.Milliseconds())
+	if r.stage.IsRemote() {
+		return r.logPhases()
+	}
 	whole, err := r.stage.Judge(ctx, r.spans[0].began, fleettest.Now())
 	if err != nil {
 		return err
@@ -66,8 +71,13 @@ func (r *run) report(ctx context.Context, out io.Writer) error {
 		fmt.Fprintf(w, "%s\t%.3f\t%.0f\t%.0f\t%.1f\t%v\n", p.name, rate/count, requests/count, 1000*cpu/count/r.length.Seconds(), skew, incidents)
 	}
 	err = w.Flush()
-	breaks := fleettest.SpreadOf(r.breaks)
-	fmt.Fprintf(out, "break --mine: median %.1f, worst %.0f ms; a tagged request to its stop: %d ms; worst skew: %.1f ms\n",
-		breaks.Median, breaks.Max, r.toStop.Milliseconds(), whole.WorstSkew)
+	fmt.Fprintf(out, "worst skew: %.1f ms\n", whole.WorstSkew)
+	return err
+}
+
+func (r *run) logPhases() (err error) {
+	for _, s := range r.spans {
+		err = errors.Join(err, r.stage.LogPhase(s.phase, s.began, s.ended))
+	}
 	return err
 }
