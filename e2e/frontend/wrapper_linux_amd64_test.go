@@ -147,3 +147,15 @@ func TestRestartEndsADaemonUnderANestedRun(t *testing.T) {
 	u.Do("restart", "one")
 	equal(t, "what has ended", u.read("ended"), "one\n")
 }
+
+func TestRestartWaitsForAFleetThatIsStarting(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.write("eager", fmt.Sprintf("LULL_HOME=%q %q restart last > said 2>&1; echo $? > code", u.Home, rig.Lull()))
+	u.up(`services:
+  - {group: eager, command: [sh, eager]}
+  - {group: between, command: [sleep, "600"], replicas: 20}
+  - {group: last, command: [sleep, "600"]}`)
+	rig.Until(t, "the command has ended", func() bool { return u.read("code") != "" })
+	equal(t, "its exit code after "+u.read("said"), u.read("code"), "0\n")
+}

@@ -52,6 +52,10 @@ func (s *supervisor) runFleet(ctx context.Context, processes []fleetfile.Process
 	if err := s.startHosts(ctx, hosts); err != nil {
 		return err
 	}
+	started, err := s.serveRestarts(ctx, processes)
+	if err != nil {
+		return err
+	}
 	services, err := s.startServices(ctx, processes)
 	if err != nil {
 		return err
@@ -70,9 +74,7 @@ func (s *supervisor) runFleet(ctx context.Context, processes []fleetfile.Process
 		time.Sleep(pollPeriod)
 	}
 	count := len(services)
-	if err := s.serveRestarts(ctx, processes, services); err != nil {
-		return err
-	}
+	started <- services
 	if err := s.Home.Login(ticket); err != nil {
 		return err
 	}

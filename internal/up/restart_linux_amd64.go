@@ -47,14 +47,17 @@ func Restart(h home.Home, name string) (api.Restarted, error) {
 	return reply.Restarted, nil
 }
 
-// serveRestarts takes requests one at a time, until ctx ends. The services are its own from then on.
-func (s *supervisor) serveRestarts(ctx context.Context, processes []fleetfile.Process, services map[string]*child) error {
+// serveRestarts takes requests one at a time, until ctx ends. Call it before any service starts, since a user
+// who sees one run may restart it. Requests wait until the services are sent on the channel, and they are its own from then on.
+func (s *supervisor) serveRestarts(ctx context.Context, processes []fleetfile.Process) (chan<- map[string]*child, error) {
 	listener, err := launch.Listen(s.Home.Path(restartSocket))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	started := make(chan map[string]*child, 1)
 	go func() {
+		var services map[string]*child
 		for ctx.Err() == nil {
 			conn, err := listener.AcceptUnix()
 			if err != nil {
@@ -63,6 +66,13 @@ func (s *supervisor) serveRestarts(ctx context.Context, processes []fleetfile.Pr
 			}
 			var reply restartReply
 			name, err := readRestart(conn)
+			if err == nil && services == nil {
+				select {
+				case services = <-started:
+				case <-time.After(startPatience):
+					err = errors.New("the fleet is still starting; the output of `lull up` may say why")
+				}
+			}
 			if err == nil {
 				reply.Restarted, err = s.restart(ctx, name, processes, services)
 			}
@@ -73,7 +83,7 @@ func (s *supervisor) serveRestarts(ctx context.Context, processes []fleetfile.Pr
 			_ = conn.Close()
 		}
 	}()
-	return nil
+	return started, nil
 }
 
 func readRestart(conn *net.UnixConn) (name string, err error) {

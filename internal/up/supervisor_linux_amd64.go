@@ -194,13 +194,15 @@ func (s *supervisor) runHost(ctx context.Context, processes []fleetfile.Process)
 	if err := await(ctx, agent, "the agent", func() bool { return listens(s.Home) }); err != nil {
 		return err
 	}
+	started, err := s.serveRestarts(ctx, processes)
+	if err != nil {
+		return err
+	}
 	services, err := s.startServices(ctx, processes)
 	if err != nil {
 		return err
 	}
-	if err := s.serveRestarts(ctx, processes, services); err != nil {
-		return err
-	}
+	started <- services
 	select {
 	case <-ctx.Done():
 		return nil
