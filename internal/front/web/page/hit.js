@@ -25,7 +25,7 @@ let record = { name: "", steps: /** @type {Hit[]} */ ([]) };
 let picked = { slot: "", frames: /** @type {Frame[]} */ ([]), index: 0 };
 
 /** @param {Context} context */
-const callsTab = (context) => panel("Calls of this request", el("span", "faint", "kept if the breakpoint picks its requests"),
+const callsTab = (context) => panel("Finished calls", el("span", "faint", "kept if the breakpoint picks its requests"),
   show(askAt({ ...context, scope: { hit: context.scope.hit } }, "calls", "calls", {}), callTimeline));
 
 /** @type {Map<string, (context: Context, processes: string[]) => Content>} */
@@ -165,7 +165,7 @@ function request(slot, stack, start) {
       frame && !frame.gap
         ? framePanels(frame, { slot: `${slot} ${frames.length - index} ${frame.function}`, moment: readAt, scope: { hit: id, ...start, frame: index } }, index === 0 ? hit?.returned : [])
         : panel("No frame", null, note(frame ? gapText(frame) : `This stack has no frame ${index}.`)),
-      panel("Calls in flight", null, show(tree, callTree))));
+      panel("Calls of this request", el("span", "faint", "those in flight"), show(tree, callTree))));
 }
 
 /** @param {Frame} frame @param {Context} context @param {Variable[]} returned by the function that a step has just left */
