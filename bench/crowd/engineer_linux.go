@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"lull.example/lull/bench/stage"
@@ -35,6 +37,7 @@ type attempt struct {
 	armed, listed, read time.Duration
 	printing            time.Duration // by itself
 	flaw                error         // why it is not whole
+	steps, order        int           // that it is to have
 }
 
 func (o options) hire(ctx context.Context, fleet *stage.Stage, name string) (engineer, error) {
@@ -49,7 +52,9 @@ func (o options) hire(ctx context.Context, fleet *stage.Stage, name string) (eng
 	return engineer{name, fleet, o.pause, parsed.Client()}, nil
 }
 
-func (e engineer) takeSnapshot(ctx context.Context) (a attempt) {
+// takeSnapshot makes a record, unless steps is zero.
+func (e engineer) takeSnapshot(ctx context.Context, steps int) attempt {
+	a := attempt{steps: steps}
 	ctx, cancel := context.WithTimeout(ctx, attemptLimit)
 	defer cancel()
 	a.flaw = e.try(ctx, &a)
@@ -58,28 +63,29 @@ func (e engineer) takeSnapshot(ctx context.Context) (a attempt) {
 
 func (e engineer) try(ctx context.Context, a *attempt) error {
 	began := time.Now()
-	breakpoint, err := api.Break.Call(ctx, e.lull, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Mine: true, Snapshot: true, Pause: e.pauses})
+	spec := api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Mine: true, Snapshot: true, Pause: e.pauses, Record: a.steps}
+	breakpoint, err := insist(ctx, api.Break, e.lull, spec)
 	if err != nil {
 		return err
 	}
 	a.armed = time.Since(began)
-	order := firstOrder + breakpoint.ID
-	go e.fleet.SendFreight(context.WithoutCancel(ctx), e.name, order) //nolint:errcheck // one that fails before its breakpoint shows as a missing hit
+	a.order = firstOrder + breakpoint.ID
+	go e.fleet.SendFreight(context.WithoutCancel(ctx), e.name, a.order) //nolint:errcheck // one that fails before its breakpoint shows as a missing hit
 	var list api.HitList
 	for len(list.Hits) == 0 {
-		list, err = api.GetHits.Call(ctx, e.lull, api.HitsRequest{Breakpoint: breakpoint.ID, Mine: true, Wait: true})
+		list, err = insist(ctx, api.GetHits, e.lull, api.HitsRequest{Breakpoint: breakpoint.ID, Mine: true, Wait: true})
 		if err != nil {
 			return fmt.Errorf("no hit was listed: %w", err)
 		}
 	}
 	hit := list.Hits[0]
 	a.hit, a.listed = hit.ID, time.Since(began)
-	stack, err := api.GetStack.Call(ctx, e.lull, api.StackRequest{Hit: hit.ID, Detail: api.Detail{Locals: true}})
+	stack, err := insist(ctx, api.GetStack, e.lull, api.StackRequest{Hit: hit.ID, Detail: api.Detail{Locals: true}})
 	if err != nil {
 		return err
 	}
 	a.read = time.Since(began)
-	shown, err := api.Eval.Call(ctx, e.lull, api.EvalRequest{Scope: api.Scope{Hit: hit.ID}, Expr: "parcel.Order"})
+	err = a.checkOrder(ctx, e.lull)
 	a.printing = time.Since(began) - a.read
 	switch {
 	case !stack.Snapshot:
@@ -88,8 +94,51 @@ func (e engineer) try(ctx context.Context, a *attempt) error {
 		return errors.New(stack.Lacks[0])
 	case err != nil:
 		return err
-	case shown.Value != strconv.Itoa(order):
+	case a.steps > 0:
+		err = a.checkSteps(ctx, e.lull)
+	}
+	return errors.Join(err, stage.CheckFreightStack(stack.Frames))
+}
+
+func (a *attempt) checkOrder(ctx context.Context, lull *rpc.Client) error {
+	shown, err := insist(ctx, api.Eval, lull, api.EvalRequest{Scope: api.Scope{Hit: a.hit}, Expr: "parcel.Order"})
+	if err == nil && shown.Value != strconv.Itoa(a.order) {
 		return fmt.Errorf("it is of another request, with the order %s", shown.Value)
 	}
-	return stage.CheckFreightStack(stack.Frames)
+	return err
+}
+
+// checkSteps fails unless a record has all its steps, and the last of them is of the same request.
+func (a *attempt) checkSteps(ctx context.Context, lull *rpc.Client) error {
+	list, err := insist(ctx, api.GetSteps, lull, api.HitRequest{Hit: a.hit})
+	if err != nil {
+		return err
+	}
+	if len(list.Steps) != 1+a.steps {
+		return fmt.Errorf("its record is short: %s", list.Steps[0].Note)
+	}
+	last := list.Steps[a.steps].ID
+	stack, err := insist(ctx, api.GetStack, lull, api.StackRequest{Hit: last})
+	if err != nil {
+		return err
+	}
+	front := slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return strings.HasSuffix(f.Function, ".acceptFreight") })
+	if front < 0 {
+		return errors.New("its last step's stack does not reach the gateway")
+	}
+	shown, err := insist(ctx, api.Eval, lull, api.EvalRequest{Scope: api.Scope{Hit: last, Frame: front}, Expr: "order.ID"})
+	if err == nil && shown.Value != strconv.Itoa(a.order) {
+		return fmt.Errorf("its last step is of another request, with the order %s", shown.Value)
+	}
+	return err
+}
+
+// insist asks again while no coordinator or reader answers, as a person would.
+func insist[Request, Reply any](ctx context.Context, method rpc.Method[Request, Reply], lull *rpc.Client, request Request) (Reply, error) {
+	for {
+		reply, err := method.Call(ctx, lull, request)
+		if rpc.CodeOf(err) != rpc.Unavailable || fleettest.Sleep(ctx, 100*time.Millisecond) != nil {
+			return reply, err
+		}
+	}
 }

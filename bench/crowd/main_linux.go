@@ -5,6 +5,8 @@
 // how many snapshots were whole, and what the fleet lost meanwhile.
 //
 //	go run ./bench/crowd --fleet overloaded [--lull BINARY]
+//	go run ./bench/crowd --fleet far --users 250 --period 2m --record-every 10 --watchers 100
+//	go run ./bench/crowd --fleet far --users 250 --period 2m --rounds 5 --kill-leader --churn 1m
 package main
 
 import (
@@ -35,10 +37,12 @@ var shapes = map[string]shape{
 
 type options struct {
 	stage.Options
+	faults
 	period        time.Duration
 	users, rounds int
-	loseHost      bool
 	pause         bool
+
+	recordEvery, steps, watchers int
 }
 
 func main() {
@@ -46,18 +50,27 @@ func main() {
 	log.SetPrefix("crowd: ")
 	var o options
 	o.AddFlags()
+	o.addFlags()
 	fleet := flag.String("fleet", "near", "the `kind` of fleet: near, far or overloaded")
 	memory := flag.String("snapshot-memory", "256MB", "each agent's `budget`")
 	flag.DurationVar(&o.period, "period", 0, "how often each engineer takes a snapshot (default: 30s, or 10s if overloaded)")
 	flag.IntVar(&o.users, "users", 60, "how many engineers")
 	flag.IntVar(&o.rounds, "rounds", 1, "how many snapshots each takes")
 	flag.BoolVar(&o.pause, "pause", false, "pause the fleet for each snapshot")
-	flag.BoolVar(&o.loseHost, "lose-host", false, "cut off the host with no services, a quarter of the way through; not for the near fleet")
+	flag.IntVar(&o.recordEvery, "record-every", 0, "make one snapshot in so many a record")
+	flag.IntVar(&o.steps, "steps", 20, "the steps of each record")
+	flag.IntVar(&o.watchers, "watchers", 0, "how many captures and logpoints are set meanwhile, for everyone's requests")
 	flag.Parse()
 
 	chosen, known := shapes[*fleet]
-	if !known || flag.NArg() > 0 || o.users < 1 || o.rounds < 1 || o.loseHost && (chosen.FarDelay == 0 || o.Remote.Home != "") {
+	if !known || flag.NArg() > 0 || o.users < 1 || o.rounds < 1 {
 		log.Fatal("give a known --fleet, at least one user and one round, and no arguments: see -h")
+	}
+	if o.faults != (faults{}) && o.Remote.Home != "" || (o.loseHost || o.churn > 0) && chosen.FarDelay == 0 {
+		log.Fatal("that fault is not for this fleet: see -h")
+	}
+	if o.killLeader {
+		o.Coordinators = 3
 	}
 	o.Shape, o.Rate, o.period = chosen.Shape, cmp.Or(o.Rate, chosen.rate), cmp.Or(o.period, chosen.period)
 	o.AgentArgs = []string{"--snapshot-memory", *memory}

@@ -102,6 +102,7 @@ type Verdict struct {
 	Processes   int               `json:"processes"`
 	Hosts       int               `json:"hosts"`
 	Leaders     map[string]string `json:"leaders"`
+	Requests    int64             `json:"requests"`
 	RequestRate float64           `json:"requests_per_second"`
 	CallRate    float64           `json:"calls_per_second"`
 	Incidents   map[string]int    `json:"incidents"`

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"lull.example/lull/internal/fleettest"
+)
+
+// print has no verdict for a fleet on other machines.
+func (r *result) print(out io.Writer, verdict *fleettest.Verdict) {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	defer w.Flush()
+	r.printAttempts(w, "", slices.DeleteFunc(slices.Clone(r.attempts), func(a attempt) bool { return a.steps > 0 }))
+	r.printAttempts(w, "records: ", slices.DeleteFunc(slices.Clone(r.attempts), func(a attempt) bool { return a.steps == 0 }))
+	if r.watched > 0 {
+		fmt.Fprintf(w, "captures and logpoints\t%d hits, of which %d were left unread\n", r.watched, r.unread)
+	}
+	fmt.Fprintf(w, "disk for all, at most\t%.2f GB\n", float64(r.mostDisk)/1e9)
+	if lives := r.evicted(); len(lives) > 0 {
+		fmt.Fprintf(w, "no longer listed\t%d, the soonest after %v\n", len(lives), slices.Min(lives).Round(time.Second))
+	}
+	took := r.ended.Sub(r.began).Seconds()
+	fmt.Fprintf(w, "clock rate\t%.2f over %.0f s\n", 1-r.lost/took, took)
+	lost := map[string]float64{}
+	for _, cost := range r.costs {
+		lost[string(cost.Kind)] += cost.LostSeconds
+	}
+	for _, kind := range slices.Sorted(maps.Keys(lost)) {
+		fmt.Fprintf(w, "  lost in the last minute\t%.1f s to %s\n", lost[kind], kind)
+	}
+	if verdict == nil {
+		return
+	}
+	fmt.Fprintf(w, "requests in a real second\t%.0f\n", float64(verdict.Requests)/took)
+	each := func(kind string) float64 { return 1000 * r.cpu[kind] / float64(len(r.attempts)) }
+	fmt.Fprintf(w, "CPU for a snapshot\t%.0f ms: agents %.0f, readers %.0f, coordinator %.0f\n",
+		each("agents")+each("readers")+each("coordinator"), each("agents"), each("readers"), each("coordinator"))
+	fmt.Fprintf(w, "a daemon's memory, at most\tagent %d, reader %d, coordinator %d MiB\n", r.mostMemory["agents"]>>20, r.mostMemory["readers"]>>20, r.mostMemory["coordinator"]>>20)
+	fmt.Fprintf(w, "checker\tclean: %v; worst skew %.1f ms; largest jump %.1f ms, and gap away from pauses %.1f ms %.300q\n",
+		verdict.Clean, verdict.WorstSkew, verdict.Jumps.Max, verdict.OtherGaps.Max, verdict.Problems)
+}
+
+func (r *result) printAttempts(w io.Writer, prefix string, attempts []attempt) {
+	if len(attempts) == 0 {
+		return
+	}
+	flaws := map[string]int{}
+	var whole int
+	var bytes int64
+	for _, a := range attempts {
+		stored, isStored := r.stored[a.hit]
+		bytes += stored.Bytes
+		switch {
+		case a.flaw != nil:
+			flaws[a.flaw.Error()]++
+		case !isStored || stored.Hit.Note != "":
+			flaws[cmp.Or(stored.Hit.Note, "it was read, but not stored")]++
+		default:
+			whole++
+		}
+	}
+	fmt.Fprintf(w, "%swhole and stored\t%d of %d\n", prefix, whole, len(attempts))
+	for _, flaw := range slices.Sorted(maps.Keys(flaws)) {
+		fmt.Fprintf(w, "  not whole\t%d: %.200s\n", flaws[flaw], flaw)
+	}
+	spread := func(name string, of func(attempt) time.Duration) {
+		var values []float64
+		for _, a := range attempts {
+			if of(a) > 0 {
+				values = append(values, of(a).Seconds()*1000)
+			}
+		}
+		s := fleettest.SpreadOf(values)
+		fmt.Fprintf(w, "%s%s\tmedian %.0f, p99 %.0f ms\n", prefix, name, s.Median, s.P99)
+	}
+	spread("break until armed", func(a attempt) time.Duration { return a.armed })
+	spread("break until listed", func(a attempt) time.Duration { return a.listed })
+	spread("break until its stack is read", func(a attempt) time.Duration { return a.read })
+	spread("print", func(a attempt) time.Duration { return a.printing })
+	spread("the fleet was held", func(a attempt) time.Duration {
+		return time.Duration(r.stored[a.hit].HeldMS * float64(time.Millisecond))
+	})
+	fmt.Fprintf(w, "%sdisk for a snapshot\t%.1f MB\n", prefix, float64(bytes)/1e6/float64(len(attempts)))
+}
