@@ -28,7 +28,7 @@ func (t *Table) Find(incarnation uint64) Resident {
 	if process, ok := t.living[incarnation]; ok {
 		return process
 	}
-	return t.exited[incarnation]
+	return t.exits.byIncarnation[incarnation].Resident
 }
 
 // Residents returns the living processes that match, by group and name.

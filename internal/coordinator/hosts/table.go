@@ -16,9 +16,6 @@ import (
 	"lull.example/lull/internal/target"
 )
 
-// rememberedExits is how many exited processes keep their names, for labelling gaps.
-const rememberedExits = 100_000
-
 // deliveryTimeout is the longest that a command waits for one slow host.
 const deliveryTimeout = 20 * time.Second
 
@@ -38,8 +35,7 @@ type Table struct {
 	byID      map[int]*Link
 	bySession map[string]*Link
 	living    map[uint64]Resident
-	exited    map[uint64]Resident
-	exitOrder []uint64
+	exits     exits
 	groups    map[string]bool // every group that has had a member
 	changed   notify.Signal   // a session began or caught up, or a host went
 }
@@ -50,7 +46,7 @@ func NewTable() *Table {
 		byID:      map[int]*Link{},
 		bySession: map[string]*Link{},
 		living:    map[uint64]Resident{},
-		exited:    map[uint64]Resident{},
+		exits:     exits{byIncarnation: map[uint64]exit{}, latest: map[string]map[string]uint64{}},
 		groups:    map[string]bool{},
 	}
 }
@@ -145,20 +141,11 @@ func (t *Table) replaceInventory(link *Link, inventory hostapi.Inventory, hasEnd
 	}
 	for _, process := range link.inventory.Processes {
 		if _, lives := t.living[process.Incarnation]; !lives {
-			t.rememberExit(Resident{Process: process, Lost: !hasEnded(process)})
+			t.exits.remember(Resident{Process: process, Lost: !hasEnded(process)})
 		}
 	}
 	link.inventory = inventory
 	link.reported.Store(new(time.Now()))
-}
-
-func (t *Table) rememberExit(process Resident) {
-	t.exited[process.Incarnation] = process
-	t.exitOrder = append(t.exitOrder, process.Incarnation)
-	if len(t.exitOrder) > rememberedExits {
-		delete(t.exited, t.exitOrder[0])
-		t.exitOrder = t.exitOrder[1:]
-	}
 }
 
 // Link returns a host's latest session, or nil.
