@@ -37,12 +37,8 @@ func markIfLate(tx *store.Tx, record *Record) {
 
 // NumberOf reports whether a pass is listed as a hit, and returns its number if that is known.
 func NumberOf(tx *store.Tx, id string) (number uint64, isHit bool) {
-	index, found := indexes.Get(tx, id)
-	if !found {
-		return 0, false
-	}
-	e, _ := entries.Get(tx, index)
-	return uint64(e.Pass), e.Verdict != Unmet && e.Kind != api.HitUndecided
+	e, found := hitAt(tx, idsIn(tx).indexOf(id))
+	return uint64(e.Pass), found && e.Verdict != Unmet && e.Kind != api.HitUndecided
 }
 
 // A Tally counts what happened at one breakpoint, hits that have since been dropped included.

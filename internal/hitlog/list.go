@@ -50,31 +50,60 @@ func (f Filter) terms() []string {
 	return slices.DeleteFunc(termsOf(&api.Hit{Owner: f.Owner, Breakpoint: f.Breakpoint, Trace: f.Trace}), func(term string) bool { return slices.Contains(none, term) })
 }
 
-// walk returns the entries on one side of an index that may pass, and nil in place of those that do not.
+// walk returns the hits on one side of an index that may pass, and nil in place of those that do not.
 func (f Filter) walk(tx *store.Tx, from uint64, backward bool) iter.Seq2[uint64, *api.Hit] {
 	terms := f.terms()
 	pick := func(e entry) *api.Hit {
-		if e.Verdict == Unmet || slices.ContainsFunc(terms, func(term string) bool { return !slices.Contains(termsOf(&e.Hit), term) }) {
-			return nil
-		}
-		if !f.matchesUnindexed(&e.Hit) {
+		if e.Verdict == Unmet || !hasTerms(&e.Hit, terms) || !f.matchesUnindexed(&e.Hit) {
 			return nil
 		}
 		return &e.Hit
 	}
+	return func(yield func(uint64, *api.Hit) bool) {
+		rarest := terms[:min(1, len(terms))]
+		for s := range spans(tx, rarest, from, backward) {
+			for i := range s.last + 1 - s.first {
+				index := s.first + i
+				if backward {
+					index = s.last - i
+				}
+				if index == from || index < from != backward {
+					continue
+				}
+				e := s.at(index)
+				if !hasTerms(&e.Hit, rarest) {
+					continue // it only shares a bundle with those that do
+				}
+				// A breakpoint has one owner, so if its first hit is another's, all are.
+				if f.Trace == "" && f.Owner != "" && e.Owner != f.Owner && e.Verdict != Unmet || !yield(index, pick(e)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func hasTerms(hit *api.Hit, terms []string) bool {
+	return !slices.ContainsFunc(terms, func(term string) bool { return !slices.Contains(termsOf(hit), term) })
+}
+
+// spans returns the entries that have hits on one side of an index. If there are terms, it returns those with the first.
+func spans(tx *store.Tx, terms []string, from uint64, backward bool) iter.Seq[*span] {
 	all, posted := entries.After, postings.After
 	if backward {
 		all, posted = entries.Before, postings.Before
+		if s := spanAt(tx, from); s != nil {
+			from = s.last + 1
+		}
 	}
-	return func(yield func(uint64, *api.Hit) bool) {
+	return func(yield func(*span) bool) {
 		if len(terms) == 0 {
-			all(tx, from)(func(index uint64, e entry) bool { return yield(index, pick(e)) })
+			all(tx, from)(func(index uint64, e entry) bool { return yield(spanOf(index, e)) })
 			return
 		}
-		// A breakpoint has one owner, so if its first hit is another's, all are.
 		for index := range posted(tx, terms[0], from) {
 			e, _ := entries.Get(tx, index)
-			if f.Trace == "" && f.Owner != "" && e.Owner != f.Owner && e.Verdict != Unmet || !yield(index, pick(e)) {
+			if !yield(spanOf(index, e)) {
 				return
 			}
 		}
@@ -128,7 +157,7 @@ func (f Filter) PageBack(tx *store.Tx, after api.Cursor, before uint64, hits int
 
 // isForeign reports whether a cursor is another disk's. An entry that is missing below the last was only dropped.
 func isForeign(tx *store.Tx, cursor api.Cursor) bool {
-	at, found := entries.Get(tx, cursor.Index)
+	at, found := hitAt(tx, cursor.Index)
 	return cursor.Index > entries.Last(tx) || found && at.ID != cursor.Hit
 }
 
@@ -143,6 +172,6 @@ func (f Filter) BeforeLast(tx *store.Tx, hits int) api.Cursor {
 }
 
 func cursorAt(tx *store.Tx, index uint64) api.Cursor {
-	e, _ := entries.Get(tx, index)
+	e, _ := hitAt(tx, index)
 	return api.Cursor{Index: index, Hit: e.ID}
 }

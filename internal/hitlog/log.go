@@ -11,8 +11,7 @@ import (
 )
 
 var (
-	entries  = store.Log[entry]("hit-entries") // in the order of their first arrival
-	indexes  = store.Table[uint64]("hit-indexes")
+	entries  = store.Log[entry]("hit-entries")    // in the order of their first arrival
 	stacks   = store.Logs[[]byte]("hit-stacks")   // by owner, at the entry's index
 	postings = store.Logs[[]byte]("hit-postings") // the indexes of the entries that have each term
 	writes   = store.Logs[uint64]("hit-writes")   // by host and run: the entry that each write led to
@@ -45,8 +44,17 @@ type Log struct {
 // Add writes readings in this run, and returns those that are of new hits.
 func (l *Log) Add(tx *store.Tx, host string, records ...Record) (added []Record) {
 	change := l.begin(tx)
-	for _, record := range records {
-		change.add(host, l.Run, record)
+	change.added = make([]Record, 0, len(records))
+	for len(records) > 0 {
+		bundle, taken := packFirst(records)
+		if bundle != nil {
+			change.putBundle(bundle, host, change.nextWrites(host, l.Run, taken), 0)
+		} else {
+			for _, record := range records[:taken] {
+				change.add(host, l.Run, record)
+			}
+		}
+		records = records[taken:]
 	}
 	return change.finish()
 }
@@ -74,33 +82,34 @@ func (l *Log) LastWrite(tx *store.Tx, host string) Stamp {
 // Reset empties the log, and goes on as another run.
 func (l *Log) Reset(tx *store.Tx, run Run) {
 	l.Run = run
-	for _, table := range []interface{ Drop(*store.Tx) }{entries, indexes, stacks, postings, writes, versions, usages, needs, Tallies} {
+	for _, table := range []interface{ Drop(*store.Tx) }{entries, indexes, blocks, stacks, postings, writes, versions, usages, needs, Tallies} {
 		table.Drop(tx)
 	}
 }
 
 // Find returns the best reading of a hit.
 func Find(tx *store.Tx, id string) (Record, bool) {
-	e, found := entryAt(tx, indexes.At(tx, id))
-	return e.Record, found
+	index := idsIn(tx).indexOf(id)
+	e, found := hitAt(tx, index)
+	return e.withStack(tx, index), found
 }
 
 // WriteOf returns the kind of a hit, and the write that first stored it. The kind is empty if the log lacks it.
 func WriteOf(tx *store.Tx, id string) (api.HitKind, Stamp) {
-	e, found := entries.Get(tx, indexes.At(tx, id))
+	e, found := hitAt(tx, idsIn(tx).indexOf(id))
 	if !found {
 		return "", Stamp{}
 	}
 	return e.Kind, e.Writes[0].Stamp
 }
 
-// entryAt returns an entry with its stack.
-func entryAt(tx *store.Tx, index uint64) (entry, bool) {
-	e, found := entries.Get(tx, index)
+// withStack returns the whole record of the entry at an index.
+func (e *entry) withStack(tx *store.Tx, index uint64) Record {
+	record := e.Record
 	if e.hasStack() {
-		e.Stack = stacks.At(tx, e.Owner, index)
+		record.Stack = stacks.At(tx, e.Owner, index)
 	}
-	return e, found
+	return record
 }
 
 // Builds returns the builds that some stack in the log needs.
@@ -113,7 +122,7 @@ func Builds(tx *store.Tx) (builds []string) {
 
 // BuildsOf returns the builds that one hit's stored stack needs.
 func BuildsOf(tx *store.Tx, id string) []string {
-	e, _ := entries.Get(tx, indexes.At(tx, id))
+	e, _ := hitAt(tx, idsIn(tx).indexOf(id))
 	if !e.hasStack() {
 		return nil
 	}
@@ -124,6 +133,7 @@ func BuildsOf(tx *store.Tx, id string) []string {
 type change struct {
 	Limits
 	tx      *store.Tx
+	ids     *idIndex
 	last    uint64
 	tallies map[int]*Tally
 	usages  map[string]*usage // of all owners
@@ -133,7 +143,7 @@ type change struct {
 }
 
 func (l *Log) begin(tx *store.Tx) *change {
-	c := &change{Limits: l.Limits, tx: tx, last: entries.Last(tx), tallies: map[int]*Tally{}, usages: map[string]*usage{}, touched: map[string]bool{}, written: map[string]Stamp{}}
+	c := &change{Limits: l.Limits, tx: tx, ids: idsIn(tx), last: entries.Last(tx), tallies: map[int]*Tally{}, usages: map[string]*usage{}, touched: map[string]bool{}, written: map[string]Stamp{}}
 	for _, used := range usages.From(tx, "") {
 		c.usages[used.Owner] = &used
 	}
@@ -142,13 +152,19 @@ func (l *Log) begin(tx *store.Tx) *change {
 
 // add makes the next write of this daemon's run.
 func (c *change) add(host string, run Run, record Record) {
+	at := c.nextWrites(host, run, 1)
+	c.put(record, host, at, at)
+}
+
+// nextWrites numbers so many writes of this daemon's run, and returns the last.
+func (c *change) nextWrites(host string, run Run, n int) Stamp {
 	at, begun := c.written[host]
 	if !begun {
 		at = Stamp{run, versions.At(c.tx, host, uint64(run))}
 	}
-	at.Number++
+	at.Number += uint64(n)
 	c.written[host] = at
-	c.put(record, host, at, at)
+	return at
 }
 
 // put stores one write, with a reading that may have begun in another. It reports whether that is now the best.
@@ -156,10 +172,13 @@ func (c *change) put(record Record, host string, at, origin Stamp) (isBest bool)
 	markIfLate(c.tx, &record)
 	next := entry{Record: record, StackBytes: len(record.Stack)}
 	next.Stack = nil
-	index, known := indexes.Get(c.tx, record.ID)
+	index := c.ids.indexOf(record.ID)
+	known := index != 0
 	var best entry
 	if known {
-		best, _ = entries.Get(c.tx, index)
+		s := spanAt(c.tx, index)
+		c.unbundle(s)
+		best = s.at(index)
 	} else {
 		c.last++
 		index, c.added = c.last, append(c.added, record)
@@ -206,6 +225,7 @@ func (c *change) tally(record *Record, times int) {
 
 func (c *change) finish() []Record {
 	c.enforceLimits()
+	c.ids.save()
 	for host, last := range c.written {
 		versions.Put(c.tx, host, uint64(last.Run), last.Number)
 	}

@@ -20,10 +20,15 @@ func Mark(tx *store.Tx, list *api.HitList, request api.HitsRequest) {
 	if !request.Writes && !list.Restarted {
 		return
 	}
+	var s *span
+	ids := idsIn(tx)
 	for _, hit := range list.Hits {
-		e, _ := entries.Get(tx, indexes.At(tx, hit.ID))
+		index := ids.indexOf(hit.ID)
+		if !s.has(index) {
+			s = spanAt(tx, index)
+		}
 		first := api.Marks{}
-		for _, w := range e.Writes {
+		for _, w := range s.at(index).Writes {
 			log := w.Run.on(w.Host)
 			first[log] = min(cmp.Or(first[log], w.Number), w.Number)
 		}

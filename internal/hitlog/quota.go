@@ -72,10 +72,17 @@ func (c *change) enforceLimits() {
 		return total
 	}
 	dropped := map[string]uint64{} // so that no search begins among the entries that have gone
-	for excess := sum(func(u *usage) int { return u.Hits }) - c.Hits; excess > 0; excess-- {
+	for excess := sum(func(u *usage) int { return u.Hits }) - c.Hits; excess > 0; {
 		owner := slices.MaxFunc(owners, func(a, b *usage) int { return cmp.Compare(a.Hits, b.Hits) }).Owner
-		dropped[owner] = first(postings.After(c.tx, ownerTerm(owner), dropped[owner]))
-		c.drop(dropped[owner])
+		index := first(postings.After(c.tx, ownerTerm(owner), dropped[owner]))
+		if s := spanAt(c.tx, index); s != nil && s.Bundle != nil {
+			dropped[owner] = s.first - 1
+			excess -= c.dropFromBundle(s, owner, excess)
+		} else {
+			dropped[owner] = index
+			c.drop(index, s.at(index))
+			excess--
+		}
 	}
 	clear(dropped)
 	for sum(func(u *usage) int { return u.Bytes }) > c.StackBytes {
@@ -94,8 +101,7 @@ func (c *change) enforceLimits() {
 }
 
 // drop removes a hit. The versions still count its writes, so no other copy sends it again.
-func (c *change) drop(index uint64) {
-	e, _ := entries.Get(c.tx, index)
+func (c *change) drop(index uint64, e entry) {
 	c.unlink(index, &e)
 	for _, w := range e.Writes {
 		writes.Delete(c.tx, w.Run.on(w.Host), w.Number)

@@ -46,13 +46,14 @@ func (r Record) AsUndecided(why string) Record {
 	return undecided
 }
 
-// An entry is the best reading of a hit. Its stack is stored apart.
+// An entry is the best reading of a hit, whose stack is stored apart. Or it is a Bundle, with the write of its last hit.
 type entry struct {
 	Record
 	StackBytes int     `json:"stack_bytes,omitempty"`
 	Evicted    bool    `json:"evicted,omitempty"` // its stack has been
 	Writes     []write `json:"writes"`            // that lead to it
 	Origin     Stamp   `json:"origin,omitzero"`   // of this reading, unless that is its only write
+	Bundle     *Bundle `json:"bundle,omitempty"`
 }
 
 // A Stamp names a write among those for one host.

@@ -45,10 +45,12 @@ type Part struct {
 }
 
 // An Item is one write. It has the best reading of its hit, which may be from a later one.
+// With a Bundle, it is the writes of those hits instead, which end at Number.
 type Item struct {
-	Number uint64 `json:"n"`
-	Origin Stamp  `json:"origin,omitzero"`
-	Record Record `json:"record"`
+	Number uint64  `json:"n"`
+	Origin Stamp   `json:"origin,omitzero"`
+	Record Record  `json:"record"`
+	Bundle *Bundle `json:"bundle,omitempty"`
 }
 
 // Offer returns the next message for a copy, given the last one heard from it, or nil.
@@ -69,11 +71,14 @@ func Offer(tx *store.Tx, host string, heard *Message) Message {
 		}
 		for number, index := range writes.After(tx, run.on(host), part.After) {
 			if load.IsFull() {
-				part.Through = number - 1
+				part.Through = part.Items[len(part.Items)-1].Number
 				break
 			}
-			e, _ := entryAt(tx, index)
-			part.Items = append(part.Items, Item{number, e.Origin, load.Add(e.Record)})
+			e, _ := entries.Get(tx, index)
+			if e.Bundle != nil {
+				load.records += len(e.Bundle.members()) - 1
+			}
+			part.Items = append(part.Items, Item{number, e.Origin, load.Add(e.withStack(tx, index)), e.Bundle})
 		}
 		message.Parts = append(message.Parts, part)
 	}
@@ -106,7 +111,9 @@ func (l *Log) Take(tx *store.Tx, host string, message Message) (added []Record) 
 		}
 		for _, item := range part.Items {
 			at := Stamp{part.Run, item.Number}
-			if item.Number > have && change.put(item.Record, host, at, cmp.Or(item.Origin, at)) && item.Origin != (Stamp{}) {
+			if item.Bundle != nil {
+				change.putBundle(item.Bundle, host, at, have)
+			} else if item.Number > have && change.put(item.Record, host, at, cmp.Or(item.Origin, at)) && item.Origin != (Stamp{}) {
 				early = append(early, item)
 			}
 		}

@@ -168,7 +168,7 @@ func (db *DB) readFormat() (found int, err error) {
 			return
 		}
 		file.unsealed = true
-		if found, _ = strconv.Atoi(string(file.get(formatTable, versionKey))); found <= 0 || found == format {
+		if found, _ = strconv.Atoi(string(file.get(formatTable, versionKey))); found <= 0 || firstSealedFormat <= found && found <= format {
 			check(damage("it does not say which format it has"))
 		}
 	})

@@ -21,7 +21,11 @@ import (
 // format is the version of everything that lull stores. A change to a stored
 // type that old files do not decode into needs a new number and a Migration.
 // Format 2 packed the stacks. Format 3 added checksums, and the log of hits that both daemons share.
-const format = 3
+// Format 4 added bundles of hits. A file of format 3 needs no conversion, and has format 4 from its next write.
+const (
+	format            = 4
+	firstSealedFormat = 3
+)
 
 const (
 	// lockPatience outlasts a daemon that is on its way out, such as the agent of a killed watchdog.
@@ -86,7 +90,7 @@ func open(path string, migration Migration) (*DB, error) {
 		if err = db.checkPages(); err == nil { // it may only have lost its list of tables
 			err = cmp.Or(db.Update(writeFormat), statefile.Sync(db.file))
 		}
-	case found < format:
+	case found < firstSealedFormat:
 		if err = db.migrate(migration); err == nil {
 			err = errReplaced
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -81,8 +82,8 @@ func TestOpenRefuses(t *testing.T) {
 	if _, err := Open(path, Migration{}); !errors.Is(err, ErrInUse) {
 		t.Errorf("a second Open gave %v", err)
 	}
-	writeBare(t, path+"4", [3]string{"format", "version", "4"})
-	if _, err := Open(path+"4", Migration{}); err == nil || !strings.Contains(err.Error(), "upgrade lull") {
+	writeBare(t, path+"-newer", [3]string{"format", "version", strconv.Itoa(format + 1)})
+	if _, err := Open(path+"-newer", Migration{}); err == nil || !strings.Contains(err.Error(), "upgrade lull") {
 		t.Errorf("a newer format gave %v", err)
 	}
 }
