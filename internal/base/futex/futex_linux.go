@@ -3,6 +3,7 @@ package futex
 import (
 	"math"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -28,8 +29,29 @@ type Word interface {
 // early, so the caller must look at the word again.
 func Wait[W Word](word *W, value uint32, timeout time.Duration) {
 	t := unix.NsecToTimespec(int64(max(0, timeout)))
-	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word)), OpWait, uintptr(value), uintptr(unsafe.Pointer(&t)), 0, 0)
+	wait(unsafe.Pointer(word), value, &t)
 }
+
+// wait tells Go's scheduler that the call will block. After an ordinary system call has begun, the runtime's monitor
+// thread polls for 10 ms to find that out, which costs more than the work between two waits.
+// The stack must not grow between the runtime's two functions, so nothing here may be instrumented.
+//
+//go:nosplit
+//go:norace
+//go:nocheckptr
+func wait(word unsafe.Pointer, value uint32, timeout *unix.Timespec) {
+	entersyscallblock()
+	_, _, _ = syscall.RawSyscall6(unix.SYS_FUTEX, uintptr(word), OpWait, uintptr(value), uintptr(unsafe.Pointer(timeout)), 0, 0)
+	exitsyscall()
+}
+
+// Go keeps these two for gVisor, which waits in the same way: see go.dev/issue/67401.
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
 
 // Wake wakes at most n waiters, and returns how many it woke.
 func Wake[W Word](word *W, n int) int {
