@@ -9,13 +9,13 @@ import (
 	"lull.example/lull/internal/hostapi"
 )
 
-// A write and its exchange with the coordinator cost about as much as a hundred hits in them. Nobody waits for one
+// A write and its exchange with the coordinator cost as much as hundreds of unread hits in them. Nobody waits for one
 // hit of a breakpoint that is past its budget, so those gather for a while. They keep their places in their rings meanwhile.
 
 const (
 	gatherTime = 250 * time.Millisecond
-	// gatherHits ends the wait sooner. With twice as many in its ring, a process takes its agent to be behind.
-	gatherHits = 128
+	// gatherHits ends the wait sooner, long before a ring could fill.
+	gatherHits = 1024
 	// floodMemory is how long a breakpoint counts as past its budget after a hit that was not read.
 	floodMemory = time.Second
 )
