@@ -2,22 +2,27 @@ package agent
 
 import (
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/trap"
 )
 
 // Hits reach the coordinator in the order of the host's log, so one behind a flood would be seconds late.
-// A quiet breakpoint's capture is therefore also sent ahead. The coordinator lists each id once.
+// A quiet breakpoint's capture is therefore read first, and also sent ahead. The coordinator lists each id once.
 
 const (
 	// floodHits is how many must be on their way for a capture to go ahead of them.
 	floodHits = 5000
 	// A breakpoint sends aheadBurst captures ahead, and then aheadPerSecond.
 	aheadBurst, aheadPerSecond = 8, 2
+	// longestLead is the most that the hits of a flood wait in their ring for such captures.
+	longestLead = 250 * time.Millisecond
 )
 
 type ahead struct {
@@ -25,6 +30,42 @@ type ahead struct {
 
 	mu           sync.Mutex
 	byBreakpoint map[int]*rate.Limiter // since the flood began
+}
+
+// visitQuietCaptures sees to the captures of the breakpoints that have few of a ring's many hits, and returns the other hits.
+func (a *hitService) visitQuietCaptures(m *members.Member, hits []trap.Hit) (rest []trap.Hit) {
+	counts := map[uint32]int{}
+	for _, hit := range hits {
+		counts[hit.Breakpoint]++
+	}
+	var visits sync.WaitGroup
+	rest, isHeld := hits[:0], false
+	for _, hit := range hits {
+		isHeld = isHeld || hit.Outcome == trap.Held
+		if counts[hit.Breakpoint] <= aheadBurst && a.isPlainCapture(hit) {
+			a.dispatch(m, hit, &visits)
+		} else {
+			rest = append(rest, hit)
+		}
+	}
+	if isHeld { // a thread holds the host's clock until its hit is seen to
+		return rest
+	}
+	ended := make(chan struct{})
+	go func() {
+		visits.Wait()
+		close(ended)
+	}()
+	select {
+	case <-ended:
+	case <-time.After(longestLead):
+	}
+	return rest
+}
+
+func (a *hitService) isPlainCapture(hit trap.Hit) bool {
+	intent, known := a.orders.IntentAt(int(hit.Breakpoint), hit.Edition)
+	return known && hit.Outcome.Parks() && intent.Capture && !intent.Stops() && !intent.Keeps() && intent.Log == "" && !intent.Counts()
 }
 
 // sendAheadOfFlood sends a capture straight to the coordinator, if it would otherwise wait behind many hits.

@@ -33,8 +33,8 @@ type hitService struct {
 	began       int64 // when this agent did, in real time
 }
 
-// dispatch starts on a hit. It must not wait, since all rings wait for it.
-func (a *hitService) dispatch(m *members.Member, hit trap.Hit) {
+// dispatch starts on a hit. It must not wait, since all rings wait for it. A visit that may wait joins a group.
+func (a *hitService) dispatch(m *members.Member, hit trap.Hit, visits *sync.WaitGroup) {
 	if hit.Breakpoint == members.PluginTrap {
 		loading := a.parked.Add(m, hit)
 		loading.AfterRelease(func() { a.settle(m, hit) })
@@ -85,12 +85,12 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit) {
 		v.begin(plan) // quick, and so these stay in order
 		return
 	}
-	go func() {
+	visits.Go(func() {
 		if plan == nil {
 			plan = a.arming.PlanOf(m, intent)
 		}
 		v.begin(plan)
-	}()
+	})
 }
 
 func hitID(m *members.Member, hit trap.Hit) string {

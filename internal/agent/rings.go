@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
@@ -52,10 +53,7 @@ func (a *hitService) scanRings() (conditional bool) {
 		if m.Traps != nil && m.Traps.Head() > m.Ring.Taken {
 			a.hush(m)
 			a.lastCount.Store(m.Traps.Head() - m.Ring.Taken)
-			for _, hit := range m.Traps.Hits(m.Ring.Taken) {
-				m.Ring.Take(hit.Seq)
-				a.dispatch(m, hit)
-			}
+			a.takeHits(m)
 		}
 		if m.Traps != nil {
 			a.countOverflow(m)
@@ -67,6 +65,20 @@ func (a *hitService) scanRings() (conditional bool) {
 		}
 	}
 	return conditional
+}
+
+func (a *hitService) takeHits(m *members.Member) {
+	hits := m.Traps.Hits(m.Ring.Taken)
+	for _, hit := range hits {
+		m.Ring.Take(hit.Seq)
+	}
+	if len(hits) >= floodHits {
+		hits = a.visitQuietCaptures(m, hits)
+	}
+	var unawaited sync.WaitGroup
+	for _, hit := range hits {
+		a.dispatch(m, hit, &unawaited)
+	}
 }
 
 // hush saves a wake-up for each hit of a hot line. Those that park still ring at once.
