@@ -20,6 +20,10 @@ func TestTheRecipesForSymptoms(t *testing.T) {
 	openTerminal(t, root).follow("docs/symptoms.md")
 }
 
+func TestTheRouteThroughAQueue(t *testing.T) {
+	openTerminal(t, root).follow("docs/links.md")
+}
+
 func TestTheReadmesSessionIsAPartOfTheTutorial(t *testing.T) {
 	rest := transcript("docs/tutorial.md")
 	for _, line := range transcript("README.md") {
@@ -52,7 +56,7 @@ func TestAdoptingAndSharing(t *testing.T) {
 }
 
 func TestEveryTranscriptHasATest(t *testing.T) {
-	followed := []string{"README.md", "docs/tutorial.md", "docs/symptoms.md", "docs/adopting.md", "docs/sharing.md"}
+	followed := []string{"README.md", "docs/tutorial.md", "docs/symptoms.md", "docs/links.md", "docs/adopting.md", "docs/sharing.md"}
 	for _, file := range slices.Concat(rig.Must(filepath.Glob(root+"*.md")), rig.Must(filepath.Glob(root+"docs/*.md"))) {
 		page := strings.TrimPrefix(file, root)
 		if slices.Contains(followed, page) != (len(transcript(page)) > 0) {

@@ -17,6 +17,7 @@ func planCommand(flags *flag.FlagSet) func(context.Context) error {
 	flags.IntVar(&o.Rate, "rate", 0, "front-door requests a second (default: follows from the size)")
 	flags.IntVar(&o.Workers, "saturate", 0, "replace the open loop with this many closed loops")
 	flags.BoolVar(&o.Symptoms, "symptoms", false, "add customers whose requests hang, fail or get a wrong price")
+	flags.BoolVar(&o.Queue, "queue", false, "add a route that crosses a NATS queue")
 	flags.StringVar(&o.Launcher, "launcher", "", "`words` before the commands of the autoscaler's members; {group} and {name} are filled in")
 	flags.StringVar(&o.Bin, "bin", "", "the `folder` of Fernhill's programs (default: this program's)")
 	flags.StringVar(&o.Data, "data", "", "the `folder` for the stores (default: data, beside the fleet file)")

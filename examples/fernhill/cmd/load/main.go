@@ -14,6 +14,7 @@ import (
 func main() {
 	rate := flag.Float64("rate", 200, "requests a second, in an open loop")
 	workers := flag.Int("workers", 0, "saturate the fleet with this many closed loops instead")
+	deliver := flag.Bool("deliver", false, "also send four Deliver requests a second")
 	member.Main(catalog.Load, func(ctx context.Context, m *member.Member) error {
 		if *rate <= 0 {
 			return errors.New("--rate must be above 0")
@@ -22,7 +23,9 @@ func main() {
 		if err != nil {
 			return err
 		}
-		load.New(m, etcd).Run(ctx, *rate, *workers)
+		generator := load.New(m, etcd)
+		generator.Delivers = *deliver
+		generator.Run(ctx, *rate, *workers)
 		return nil
 	})
 }

@@ -22,6 +22,9 @@ const (
 	Autoscaler = "autoscaler"
 	Surveyor   = "surveyor"
 	Customers  = "customers"
+	Deliveries = "deliveries"
+	Queue      = "queue"
+	Notifier   = "notifier"
 )
 
 // A Group is a set of interchangeable API or pricing processes.

@@ -50,8 +50,13 @@ var routes = []route{
 // stocktake runs back to back, so that some lock is held at almost any moment.
 var stocktake = route{name: "Stocktake", store: catalog.Store}
 
+// deliver crosses a queue, which only some fleets have.
+var deliver = route{name: "Deliver"}
+
 // A Generator sends one customer's requests.
 type Generator struct {
+	Delivers bool // the fleet has a queue
+
 	member    *member.Member
 	mesh      *mesh.Client
 	auditor   *auditor
@@ -93,6 +98,13 @@ func (g *Generator) Run(ctx context.Context, rate float64, workers int) {
 			g.send(ctx, stocktake, orders.next())
 		}
 	})
+	if g.Delivers {
+		loops.Go(func() {
+			for orders := g.newStream(); member.Sleep(ctx, time.Second/4); {
+				g.send(ctx, deliver, orders.next())
+			}
+		})
+	}
 	loops.Go(func() { g.auditor.run(ctx) })
 
 	g.lastError.Store(new(time.Now()))
@@ -108,7 +120,11 @@ func (g *Generator) Run(ctx context.Context, rate float64, workers int) {
 // awaitRoutes returns once every route has answered.
 func (g *Generator) awaitRoutes(ctx context.Context) {
 	orders := g.newStream()
-	for _, r := range routes {
+	awaited := routes
+	if g.Delivers {
+		awaited = append([]route{deliver}, routes...)
+	}
+	for _, r := range awaited {
 		for !g.send(ctx, r, orders.next()) && member.Sleep(ctx, 100*time.Millisecond) {
 		}
 	}

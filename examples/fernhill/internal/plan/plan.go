@@ -40,6 +40,7 @@ type Options struct {
 	Workers            int    // if not 0, saturate with this many closed loops
 	Postgres           bool
 	Symptoms           bool // adds the customers, beyond Size
+	Queue              bool // adds the Deliver route's three processes, beyond Size
 }
 
 type planner struct {
@@ -80,6 +81,9 @@ func New(o Options) (Fleet, error) {
 	}
 	if o.Symptoms {
 		p.add(p.host(0), "customers", catalog.Customers, 0, "")
+	}
+	if o.Queue {
+		p.planQueue()
 	}
 	p.planAutoscaler(groups)
 	return p.fleet, p.addresses.err
@@ -146,11 +150,18 @@ func (p *planner) planSurveyors() {
 	}
 }
 
+func (p *planner) planQueue() {
+	queue := flag("queue", p.addresses.fixed(p.host(0)))
+	for n, group := range []string{catalog.Queue, catalog.Deliveries, catalog.Notifier} {
+		p.add(p.host(n), "deliveries", group, 0, p.addresses.any(p.host(n)), queue)
+	}
+}
+
 func (p *planner) planLoad() {
 	generators := (p.Rate + ratePerGenerator - 1) / ratePerGenerator
 	for n := range generators {
 		p.add(p.nextHost(), "load", catalog.Load, n, "",
-			flag("rate", float64(p.Rate)/float64(generators)), flag("workers", (p.Workers+generators-1)/generators))
+			flag("rate", float64(p.Rate)/float64(generators)), flag("workers", (p.Workers+generators-1)/generators), flag("deliver", p.Queue))
 	}
 }
 

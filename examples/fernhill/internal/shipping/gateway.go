@@ -36,5 +36,5 @@ func (s *Service) acceptFreight(ctx context.Context, order message.Order) (messa
 	return answer, nil
 }
 
-// sideBackends is backends for the routes that the load never takes.
-var sideBackends = map[string]string{"Amend": "orders", "Refund": "orders", "Insure": "quotes"}
+// sideBackends is backends for the routes that are not in the load's mix.
+var sideBackends = map[string]string{"Amend": "orders", "Refund": "orders", "Insure": "quotes", "Deliver": "deliveries"}
