@@ -25,34 +25,44 @@ func TestASnapshotIsTakenInAnotherUsersStep(t *testing.T) {
 	}
 }
 
+func TestARecordIsMadeInAnotherUsersStep(t *testing.T) {
+	b, _, _ := startRests(t)
+	bob := b.Invite("bob", api.RoleDebug)
+	bob.Do("break", "second", busyLine, "--record", "1")
+	b.Admin.Do("next")
+	hit := awaitHit(bob, func(hit api.Hit) bool { return hit.Owner == "bob" }) // though the fleet has not run since
+	if steps := rig.Ask[api.StepList](bob, "steps", "--hit", hit.ID).Steps; !hit.Kept || hit.LetGo || len(steps) != 2 {
+		t.Errorf("the record is %+v, with %d moments", hit, len(steps))
+	}
+	b.Admin.Do("continue")
+	checkUsedUpByOneHit(bob)
+}
+
 func TestAStepDoesNotUseUpAnotherUsersBreakpoint(t *testing.T) {
-	for name, flags := range map[string][]string{"stop": {"--times", "1"}, "record": {"--record", "1"}} {
-		t.Run(name, func(t *testing.T) {
-			b, _, _ := startRests(t)
-			bob := b.Invite("bob", api.RoleDebug)
-			bob.Do(append([]string{"break", "second", busyLine}, flags...)...)
-			b.Admin.Do("next")
-			awaitHit(bob, func(hit api.Hit) bool { return hit.Owner == "bob" && hit.LetGo && hit.Note != "" })
-			b.Admin.Do("continue")
-			if name == "stop" {
-				if hit := bob.Wait(); hit.Owner != "bob" {
-					t.Fatalf("the fleet stopped at %+v", hit)
-				}
-				bob.Do("continue")
-			} else {
-				awaitHit(bob, func(hit api.Hit) bool { return hit.Kept && !hit.LetGo })
-			}
-			rig.Until(t, "the breakpoint has had its hit", func() bool { return len(breakpointsOf(bob)) == 0 })
-			kept := 0
-			for _, hit := range rig.Ask[api.HitList](bob, "hits", "--mine").Hits {
-				if !hit.LetGo {
-					kept++
-				}
-			}
-			if kept != 1 {
-				t.Errorf("%d hits were not let go", kept)
-			}
-		})
+	b, _, _ := startRests(t)
+	bob := b.Invite("bob", api.RoleDebug)
+	bob.Do("break", "second", busyLine, "--times", "1")
+	b.Admin.Do("next")
+	awaitHit(bob, func(hit api.Hit) bool { return hit.Owner == "bob" && hit.LetGo && hit.Note != "" })
+	b.Admin.Do("continue")
+	if hit := bob.Wait(); hit.Owner != "bob" {
+		t.Fatalf("the fleet stopped at %+v", hit)
+	}
+	bob.Do("continue")
+	checkUsedUpByOneHit(bob)
+}
+
+func checkUsedUpByOneHit(u rig.User) {
+	u.T.Helper()
+	rig.Until(u.T, "the breakpoint has had its hit", func() bool { return len(breakpointsOf(u)) == 0 })
+	kept := 0
+	for _, hit := range rig.Ask[api.HitList](u, "hits", "--mine").Hits {
+		if !hit.LetGo {
+			kept++
+		}
+	}
+	if kept != 1 {
+		u.T.Errorf("%d hits were not let go", kept)
 	}
 }
 

@@ -28,7 +28,7 @@ func (a *hitService) stop(p *visit) (refusal string) {
 	if p.glance != nil {
 		return p.glance.keep()
 	}
-	if a.steps.FleetRuns() {
+	if !p.mayStop() {
 		p.record.LetGo = true
 		return hostapi.StepNote
 	}
@@ -63,6 +63,9 @@ func (a *hitService) stop(p *visit) (refusal string) {
 	}
 	return ""
 }
+
+// mayStop reports whether the pass may stop the fleet now. Only a record may interrupt a user's step.
+func (p *visit) mayStop() bool { return p.intent.Record > 0 || !p.hits.steps.FleetRuns() }
 
 func (p *visit) noteRequest(traced *image.Image) {
 	if p.record.Goroutine = traced.Goroutine; p.record.Trace == "" {

@@ -69,8 +69,8 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit, visits *sync.Wait
 	}
 	a.outbox.Expect(id)
 	v := &visit{hits: a, Thread: a.parked.Add(m, hit), intent: intent}
-	if intent.Stops() && !intent.Keeps() {
-		v.MarkAsStop()
+	if intent.Record > 0 {
+		v.MarkAsRecorded()
 	}
 	if intent.Log != "" && hit.Outcome != trap.Held {
 		v.asking, v.listing = m.Asking.Take(), m.Listing.Take()

@@ -240,7 +240,7 @@ func (v *visit) testInHold() bool {
 func (v *visit) testInPause() {
 	a, options := v.hits, v.copyOptions()
 	defer v.glance.startSoon(false)()
-	options.Frozen = v.glance == nil && !a.steps.FleetRuns() && a.stopFor(v, pause.TestLimit) == nil && a.pauses.StopsSoon(v.Member)
+	options.Frozen = v.glance == nil && v.mayStop() && a.stopFor(v, pause.TestLimit) == nil && a.pauses.StopsSoon(v.Member)
 	for attempt := 1; ; attempt++ {
 		m, err := v.Member.CopyHit(v.Hit, options)
 		if err != nil {

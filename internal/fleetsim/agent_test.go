@@ -246,7 +246,7 @@ func (a *agent) visit(t *thread, p *pass.Pass) {
 			next()
 		})
 	case pass.Test:
-		if !a.steps.FleetRuns() {
+		if t.breakpoint.record > 0 || !a.steps.FleetRuns() {
 			_ = a.stopFor(t, pause.TestLimit) // it is tested all the same
 		}
 		callUp(a, ctx, test, func(met pass.Answer, _ bool) {
@@ -293,7 +293,7 @@ func (a *agent) stopFor(t *thread, limit time.Duration) error {
 }
 
 func (a *agent) stop(t *thread, p *pass.Pass, next func()) {
-	if a.steps.FleetRuns() || a.stopFor(t, pause.AnswerLimit) != nil {
+	if t.breakpoint.record == 0 && a.steps.FleetRuns() || a.stopFor(t, pause.AnswerLimit) != nil {
 		p.Refused("it may not stop the fleet")
 		next()
 		return
@@ -321,7 +321,7 @@ func (a *agent) frozen(pid int, work func(ctx *context, done func()), refused fu
 
 // startLeg has a leg planned, and arms it.
 func (a *agent) startLeg(number uint64, pid int, from *thread, started func(step.LegID, error)) {
-	if err := a.steps.Open(number, a.time()); err != nil {
+	if err := a.steps.Open(number, a.time(), a.beside[number]...); err != nil {
 		started(0, err)
 		return
 	}

@@ -2,6 +2,7 @@ package fleetsim
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,8 +34,8 @@ type coordinator struct {
 	version  uint64
 	sessions map[int]*session
 
-	step      uint64
-	stepHosts []int // on which the step depends
+	step      uint64           // a user's
+	stepHosts map[uint64][]int // on which each step depends
 	jobs      map[uint64]*job
 	revoked   map[string]bool
 	away      map[string]bool // revoked or vanished, and so with no breakpoints
@@ -49,7 +50,7 @@ type job struct {
 func (f *fleet) StartCoordinator(daemon sim.Daemon, core *horizon.Coordinator) func() {
 	c := &coordinator{
 		Daemon: daemon, fleet: f, core: core, floor: floor.NewMachine(holdLimit, f.time()),
-		sessions: map[int]*session{}, jobs: map[uint64]*job{}, revoked: map[string]bool{}, away: map[string]bool{},
+		stepHosts: map[uint64][]int{}, sessions: map[int]*session{}, jobs: map[uint64]*job{}, revoked: map[string]bool{}, away: map[string]bool{},
 	}
 	f.coordinator = c
 	c.later(0, c.keepHouse)
@@ -89,7 +90,10 @@ func (c *coordinator) tell(event floor.Event) (o outcome) {
 		case floor.Granted:
 			o.pause = e.Pause
 		case floor.StepBegun:
-			c.step, c.stepHosts = e.Step, nil
+			c.stepHosts[e.Step] = []int{e.From.Reading.(*thread).host.id}
+			if !e.IsRecorded {
+				c.step = e.Step
+			}
 			c.Do(func() { c.beginStep(e) })
 		case floor.StepEnded:
 			c.endStep(e)
@@ -185,16 +189,17 @@ func (c *coordinator) randomPlan(review bool) (plan hostapi.LegPlan) {
 func (c *coordinator) beginStep(e floor.StepBegun) {
 	from := e.From.Reading.(*thread)
 	c.stepBegun(e)
-	c.stepHosts = append(c.stepHosts, from.host.id)
 	callDown(c, from.host.id, func(a *agent, reply func(stepBegun)) { a.beginStep(e.Step, from, reply) }, func(begun stepBegun, answered bool) {
 		switch {
 		case !answered:
 			c.tell(floor.FailStep{Step: e.Step, Why: "its host does not answer"})
 		case begun.err != nil:
 			c.tell(floor.CancelStep{Step: e.Step, Why: begun.err})
-		case begun.needsFleet && c.step == e.Step:
+		case begun.needsFleet && c.stepHosts[e.Step] != nil:
 			c.count("the fleet runs for a step")
-			c.tellHosts(func(a *agent) { a.steps.FleetWillRun(e.Step, a.time()) })
+			if !e.IsRecorded {
+				c.tellHosts(func(a *agent) { a.steps.FleetWillRun(e.Step, a.time(), e.Beside...) })
+			}
 			c.later(time.Millisecond, func() { c.tell(floor.RunForStep{Step: e.Step}) })
 			c.later(hostapi.StepPatience, func() { c.failStep(e.Step, "it is stuck") })
 		}
@@ -211,11 +216,15 @@ func (c *coordinator) tellHosts(hear func(*agent)) {
 }
 
 func (c *coordinator) endStep(e floor.StepEnded) {
-	if c.step, c.stepHosts = 0, nil; e.Failure == "" {
+	delete(c.stepHosts, e.Step)
+	if c.step == e.Step {
+		c.step = 0
+	}
+	if e.Failure == "" {
 		c.count("a step arrives")
 	}
 	if c.flaw != resumeForgetsLease { // which the step's end would otherwise cut short
-		c.tellHosts(func(a *agent) { a.steps.End(e.Step) })
+		c.tellHosts(func(a *agent) { a.steps.End(e.Step, c.beside[e.Step]...) })
 	}
 }
 
@@ -224,18 +233,20 @@ func (c *coordinator) failStep(number uint64, why string) {
 }
 
 func (c *coordinator) sessionEnded(host int) {
-	if slices.Contains(c.stepHosts, host) {
-		c.failStep(c.step, "an agent was lost")
+	for _, step := range slices.Sorted(maps.Keys(c.stepHosts)) {
+		if slices.Contains(c.stepHosts[step], host) {
+			c.failStep(step, "an agent was lost")
+		}
 	}
 }
 
 func (c *coordinator) returnToCaller(number uint64, reply func(bool)) {
-	if number != c.step {
+	if c.stepHosts[number] == nil {
 		reply(false)
 		return
 	}
 	caller := c.randomHost().id
-	c.stepHosts = append(c.stepHosts, caller)
+	c.stepHosts[number] = append(c.stepHosts[number], caller)
 	callDown(c, caller, func(a *agent, armed func(bool)) {
 		if a.page == nil {
 			armed(false)

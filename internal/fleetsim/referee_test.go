@@ -34,7 +34,8 @@ const (
 
 type referee struct {
 	seen          map[string]int
-	shown, copied map[string]bool // by hit
+	shown, copied map[string]bool     // by hit
+	beside        map[uint64][]uint64 // by step, as each call about it says
 	onShow        string
 	state         api.FleetState // the floor's, after its last event
 	busy          bool           // it has a hold, or a job that may hold the fleet
@@ -49,7 +50,7 @@ type progress struct {
 }
 
 func newReferee(seen map[string]int) referee {
-	return referee{seen: seen, shown: map[string]bool{}, copied: map[string]bool{}}
+	return referee{seen: seen, beside: map[uint64][]uint64{}, shown: map[string]bool{}, copied: map[string]bool{}}
 }
 
 func (r *referee) count(what string) {
@@ -166,6 +167,7 @@ func (a *agent) endPass(t *thread, action pass.Action, outcome pass.Answer) {
 }
 
 func (c *coordinator) stepBegun(e floor.StepBegun) {
+	c.beside[e.Step] = e.Beside
 	if e.From.Record > 0 {
 		c.count("a record steps")
 	}

@@ -9,7 +9,7 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// StepLimit is the longest that a step may take. Each side ends it by then.
+// StepLimit is the longest that a step may take, besides others' pauses. A host ends one of which it has not heard for so long.
 const StepLimit = time.Minute
 
 // ReaderLimit is the longest that a host holds its clock for a reader's answer.
@@ -24,7 +24,7 @@ const StepPatience = 5500 * time.Millisecond
 // StepNote says why a hit that came during a step was captured.
 const StepNote = "the fleet was running for a step"
 
-// Calls about a step. Steps are numbered in rising order, and one runs at a time.
+// Calls about a step. Steps are numbered in rising order. One user steps at a time, beside any number of records.
 var (
 	// BeginStep arms a step and lets its process run for a moment, with the clock held.
 	BeginStep = rpc.NewMethod[BeginStepRequest, StepBegun]("agent/step/begin")
@@ -34,9 +34,9 @@ var (
 	FollowCalls = rpc.NewMethod[FollowRequest, Followed]("agent/step/follow")
 	// CheckStep asks whether a step can still arrive.
 	CheckStep = rpc.NewMethod[Course, StepOutlook]("agent/step/check")
-	// RunForStep says that the fleet is about to run for a step, so that other hits are captured.
+	// RunForStep says that the fleet is about to run for a user's step, so that other stops are captured.
 	RunForStep = rpc.NewMethod[StepID, api.None]("agent/step/run")
-	// EndStep removes what is left of a step and of all earlier ones.
+	// EndStep removes what is left of a step and of the earlier ones that were not beside it.
 	EndStep = rpc.NewMethod[StepID, api.None]("agent/step/end")
 	// ReportStep, from an agent, asks how a step goes on.
 	ReportStep = rpc.NewMethod[StepReport, StepRuling]("host/step")
@@ -47,6 +47,10 @@ var (
 // StepID names a step.
 type StepID struct {
 	Step uint64 `json:"step"`
+	// Beside has the steps that were under way when it began. All other earlier ones have ended.
+	Beside []uint64 `json:"beside,omitempty"`
+	// IsRecorded says that it is a record's, which nobody watches.
+	IsRecorded bool `json:"is_recorded,omitempty"`
 }
 
 // A Course is a step, and where it should end.
@@ -70,8 +74,6 @@ func (c Course) MayEndIn(group string) bool {
 type BeginStepRequest struct {
 	Course
 	At Start `json:"at"`
-	// GivesWay says that the step must not begin if its thread is also parked for a user's stop.
-	GivesWay bool `json:"gives_way,omitempty"`
 	// Ready, if it is set, spares the agent a question, unless the process has changed since it was planned.
 	Ready *ReadyLeg `json:"ready,omitempty"`
 }
@@ -162,9 +164,10 @@ const (
 	Foresee                  // what the Goroutines wait for; this is of no leg
 	Advance                  // past a Hit of the leg's traps
 	Review                   // a leg whose plan asks for that, and that has had no hit for a while; the answer is Going
+	Renew                    // a leg that has waited long, so that its reader keeps it; the process need not be frozen
 )
 
-// A LegRequest is one move of a leg. The reader keeps the leg until ReadyLife and StepLimit have passed.
+// A LegRequest is one move of a leg. The reader keeps the leg until ReadyLife and StepLimit have passed since its last.
 type LegRequest struct {
 	Leg  string  `json:"leg"`
 	Move LegMove `json:"move"`

@@ -4,6 +4,7 @@ package token
 // request, and a marked call stops at StepFunction, where the agent can pass the mark on.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -25,12 +26,38 @@ func (m Mark) WithHeirs() Mark { return m | abi.LullHeirs }
 // IsIn reports whether a call carries the mark, and not that of a step shortly before.
 func (m Mark) IsIn(t Token) bool { return t.Step == uint8(m) }
 
-// SetMark says which mark counts in the process. Zero takes back all that a step has written.
-func (p *Process) SetMark(mem io.WriterAt, m Mark) error {
-	if err := writeWord(mem, p.coreAddr+uint64(unsafe.Offsetof(abi.LullCore{}.Awaiting)), 0); err != nil {
+// NextStep returns the first number after the last whose mark a call can tell from those of some steps, if there is one.
+func NextStep(last uint64, beside []uint64) uint64 {
+	for step := last + 1; step <= last+255; step++ {
+		if !slices.ContainsFunc(beside, func(other uint64) bool { return uint8(MarkOf(other)) == uint8(MarkOf(step)) }) {
+			return step
+		}
+	}
+	return last + 1
+}
+
+// SetMark says which marks count in the process. Await is for the first. Zero alone takes back all that steps have written.
+func (p *Process) SetMark(mem io.WriterAt, first Mark, others ...Mark) error {
+	if p.core.outdated {
+		return ErrOtherVersion
+	}
+	var core abi.LullCore
+	var marks abi.LullSteps
+	for _, m := range append(others, first) {
+		marks[uint8(m)] = uint64(m)
+	}
+	before, errBefore := readWord(p.mem, p.coreAddr+uint64(unsafe.Offsetof(core.Step)))
+	table, errTable := readWord(p.mem, p.coreAddr+uint64(unsafe.Offsetof(core.Steps)))
+	err := cmp.Or(errBefore, errTable)
+	if err == nil && Mark(before) != first {
+		err = writeWord(mem, p.coreAddr+uint64(unsafe.Offsetof(core.Awaiting)), 0)
+	}
+	if err != nil {
 		return err
 	}
-	return writeWord(mem, p.coreAddr+uint64(unsafe.Offsetof(abi.LullCore{}.Step)), uint64(m))
+	data, _ := binary.Append(nil, binary.LittleEndian, marks[:]) // its size is fixed
+	_, err = mem.WriteAt(data, int64(table))
+	return cmp.Or(err, writeWord(mem, p.coreAddr+uint64(unsafe.Offsetof(core.Step)), uint64(first)))
 }
 
 // MarkGoroutine marks the calls of a goroutine, unless it has ended. On a stream's handler, a mark

@@ -54,7 +54,7 @@ type Member struct {
 	sites      map[int]Site // by breakpoint
 	replaced   map[int]Site // the last that each had before, for hits that are read late
 	until      until
-	stepped    stepEnd
+	stepped    []stepEnd
 
 	frozenCopy atomic.Pointer[frozenCopy]
 }

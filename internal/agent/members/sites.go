@@ -132,8 +132,10 @@ func (m *Member) Shown(hit trap.Hit) (depth, line int) {
 	}
 	stepped := m.stepped
 	m.mu.Unlock()
-	if stepped.hit == hit.Seq && hit.Seq != 0 {
-		return stepped.depth, stepped.line
+	for _, end := range stepped {
+		if end.hit.Seq == hit.Seq && hit.Seq != 0 {
+			return end.depth, end.line
+		}
 	}
 	if plan.Ahead {
 		line = plan.Line
@@ -154,9 +156,9 @@ func (m *Member) ShowAs(trap uint32, plan *hostapi.Plan) {
 	m.until = until{trap, plan}
 }
 
-// A stepEnd is how the hit at which the last step ended is shown.
+// A stepEnd is how a hit at which a step has ended is shown.
 type stepEnd struct {
-	hit         uint64
+	hit         trap.Hit
 	depth, line int
 }
 
@@ -164,7 +166,8 @@ type stepEnd struct {
 func (m *Member) ShowStepEnd(hit trap.Hit, depth, line int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.stepped = stepEnd{hit.Seq, depth, line}
+	isPast := func(end stepEnd) bool { return end.hit.Seq == hit.Seq || !m.Traps.IsParked(end.hit) }
+	m.stepped = append(slices.DeleteFunc(slices.Clone(m.stepped), isPast), stepEnd{hit, depth, line})
 }
 
 // listedFaults is how many passes a member lists for each reason for which it cannot evaluate a condition, such as a nil pointer.

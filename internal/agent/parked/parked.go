@@ -18,8 +18,8 @@ type Thread struct {
 	set    *Set
 	ctx    context.Context
 
-	onRelease func() // guarded by the set
-	isStop    bool   // likewise
+	onRelease  func() // guarded by the set
+	isRecorded bool   // likewise
 }
 
 // Set is the set of hits that are not released.
@@ -104,19 +104,19 @@ func (s *Set) HasAt(breakpoint int) bool {
 	return false
 }
 
-// MarkAsStop says that a user may be shown the hit, even if its breakpoint has ended by then.
-func (p *Thread) MarkAsStop() {
+// MarkAsRecorded says that the hit is a record's.
+func (p *Thread) MarkAsRecorded() {
 	p.set.mu.Lock()
 	defer p.set.mu.Unlock()
-	p.isStop = true
+	p.isRecorded = true
 }
 
-// IsAlsoAtStop reports whether a hit's thread is parked for a hit that was marked so.
-func (s *Set) IsAlsoAtStop(p *Thread) bool {
+// IsAlsoRecorded reports whether a hit's thread is parked for a hit that was marked so.
+func (s *Set) IsAlsoRecorded(p *Thread) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, other := range s.hits {
-		if other.Member == p.Member && other.Park == p.Park && other.isStop {
+		if other.Member == p.Member && other.Park == p.Park && other.isRecorded {
 			return true
 		}
 	}

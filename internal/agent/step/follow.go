@@ -10,6 +10,7 @@ import (
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/parked"
+	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/token"
@@ -30,7 +31,7 @@ func (r *Runner) mark(ctx context.Context, c *course, m *members.Member, write f
 	if ctx.Err() != nil { // the process may run again, and its requests' memory be another's
 		return context.Cause(ctx)
 	}
-	marked, err := c.mark(m)
+	marked, err := r.claim(c, m)
 	if err != nil {
 		return err
 	}
@@ -94,7 +95,7 @@ func (r *Runner) joinCallee(ctx context.Context, c *course, to hostapi.Course, m
 
 // FollowCalls makes a step follow its request to the other ends of some calls, in a pause.
 func (r *Runner) FollowCalls(_ context.Context, request hostapi.FollowRequest) (found hostapi.Followed, _ error) {
-	c, err := r.open(request.Step)
+	c, err := r.open(request.StepID)
 	if err != nil {
 		return found, err
 	}
@@ -164,7 +165,7 @@ func (r *Runner) enter(p *parked.Thread) {
 		return
 	}
 	to := r.report(p.Context(), hostapi.StepReport{Entered: chain.Token, In: m.Incarnation}).Course
-	c, err := r.open(to.Step)
+	c, err := r.open(to.StepID)
 	if err != nil {
 		return
 	}
@@ -195,10 +196,11 @@ const ramp = time.Second
 // Check says whether a step can still arrive. It looks at running processes,
 // and freezes one only once the step has waited for as long as it may.
 func (r *Runner) Check(_ context.Context, to hostapi.Course) (outlook hostapi.StepOutlook, _ error) {
-	c, err := r.open(to.Step)
+	c, err := r.open(to.StepID)
 	if err != nil {
 		return outlook, err
 	}
+	r.renewLegs(c)
 	awaited, waited := r.awaited(c, to)
 	if outlook.Busy = len(awaited) > 0; waited < to.Patience {
 		return outlook, nil
@@ -216,6 +218,19 @@ func (r *Runner) Check(_ context.Context, to hostapi.Course) (outlook hostapi.St
 		outlook = outlook.With(plan.Outlook)
 	}
 	return outlook, nil
+}
+
+// renewLegs has their readers keep a step's legs, which may wait through a long pause.
+func (r *Runner) renewLegs(c *course) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, l := range r.legs {
+		if l.course == c && time.Since(l.renewed) > hostapi.StepLimit {
+			l.renewed = time.Now()
+			request := hostapi.LegRequest{Leg: l.name, Move: hostapi.Renew, Start: hostapi.Start{Incarnation: l.member.Incarnation}}
+			go uplink.Call(l.ctx, r.config.Uplink, hostapi.PlanLeg, request) //nolint:errcheck // the leg's next move meets any error
+		}
+	}
 }
 
 // awaited returns the goroutines that a step waits for here, and the fleet time since that was first asked.

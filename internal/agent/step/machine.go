@@ -1,4 +1,4 @@
-// Package step runs a host's part of the one step that is under way.
+// Package step runs a host's part of the steps that are under way.
 //
 // A leg is the part of a step that one goroutine makes. A reader plans its traps, and
 // is asked again at each hit of them, with the process frozen under a lease. A step's
@@ -9,6 +9,7 @@ package step
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,8 +26,8 @@ const (
 	// A leg with traps in shared code is reviewed once it has been quiet for firstReview, and then half as often each time.
 	firstReview   = 16 * time.Millisecond
 	longestReview = 64 * time.Millisecond
-	// latestCall is more steps than can begin while one call is on its way.
-	latestCall = 1 << 12
+	// latestCall is more steps than can begin between the start of one and the last call about it.
+	latestCall = 1 << 16
 )
 
 // ErrOver refuses a part of a step that has ended.
@@ -100,6 +101,7 @@ const (
 
 type leg struct {
 	id    LegID
+	step  uint64
 	pid   int
 	vital bool // the step fails with its process
 	alone bool // its process runs in the pause
@@ -115,23 +117,23 @@ type leg struct {
 	stays   bool          // it goes on beside its caller's leg
 }
 
-// A Machine is a host's part of a step. After any call, its owner looks at
+// A Machine is a host's part of the steps. After any call, its owner looks at
 // Effects and Due. It is not safe for concurrent use.
 type Machine struct {
 	pauses  Pauses
 	effects []Effect
 	nextLeg func() LegID
 
-	over      uint64 // steps up to this one have ended
-	step      uint64 // the one that is open, or 0
-	deadline  time.Time
-	fleetRuns bool
+	over      uint64 // steps up to this one have ended, but for the spared
+	spared    []uint64
+	open      map[uint64]time.Time // with their deadlines
+	fleetRuns uint64               // for this step, or 0
 	legs      []*leg
 }
 
 // NewMachine returns a machine with no step, which names its legs by nextLeg.
 func NewMachine(pauses Pauses, nextLeg func() LegID) *Machine {
-	return &Machine{pauses: pauses, nextLeg: nextLeg}
+	return &Machine{pauses: pauses, nextLeg: nextLeg, open: map[uint64]time.Time{}}
 }
 
 // Effects returns what has come of the calls since the last time.
@@ -143,57 +145,78 @@ func (m *Machine) Effects() []Effect {
 
 func (m *Machine) emit(effect Effect) { m.effects = append(m.effects, effect) }
 
-// Open makes a step the host's, and ends any earlier one. It may be repeated.
-func (m *Machine) Open(step uint64, now time.Time) error {
-	if step == 0 || step <= m.over && m.over-step < latestCall {
+// Open makes a step the host's, and ends the earlier ones that are not beside it. A repeat renews its deadline.
+func (m *Machine) Open(step uint64, now time.Time, beside ...uint64) error {
+	if step == 0 || m.isOver(step) && m.over-step < latestCall {
 		return ErrOver
 	}
-	if step <= m.over { // it is of a coordinator that began to count from an earlier time of day
-		m.End(m.step)
+	if m.isOver(step) { // it is of a coordinator that began to count from an earlier time of day
+		m.SessionEnded()
 		m.over = 0
 	}
-	if step != m.step {
-		m.End(step - 1)
-		m.step, m.deadline = step, now.Add(hostapi.StepLimit)
-	}
+	m.endUpTo(step-1, beside)
+	m.open[step] = now.Add(hostapi.StepLimit)
 	return nil
 }
 
-// End ends all steps up to one.
-func (m *Machine) End(step uint64) {
-	m.over = max(m.over, step)
-	if m.step == 0 || m.step > step {
-		return
-	}
-	for len(m.legs) > 0 {
-		m.close(m.legs[0], true)
-	}
-	m.emit(Ended{m.step})
-	m.step, m.fleetRuns = 0, false
+// IsOpen reports whether a step has been opened, and has not ended.
+func (m *Machine) IsOpen(step uint64) bool { return !m.open[step].IsZero() }
+
+func (m *Machine) isOver(step uint64) bool { return step <= m.over && !slices.Contains(m.spared, step) }
+
+func (m *Machine) openSteps() []uint64 { return slices.Sorted(maps.Keys(m.open)) }
+
+// End ends a step, and the earlier ones that are not beside it.
+func (m *Machine) End(step uint64, beside ...uint64) {
+	beside = slices.Clone(beside)
+	m.spared = slices.DeleteFunc(m.spared, func(other uint64) bool { return other == step })
+	m.endUpTo(step, beside)
 }
 
-// SessionEnded ends the step, since the coordinator gives it up and cannot say so.
-func (m *Machine) SessionEnded() { m.End(m.step) }
+func (m *Machine) endUpTo(last uint64, but []uint64) {
+	if last > m.over {
+		m.spared = slices.DeleteFunc(slices.Clone(but), m.isOver)
+		m.over = last
+	}
+	for _, l := range slices.Clone(m.legs) {
+		if m.isOver(l.step) {
+			m.close(l, true)
+		}
+	}
+	for _, step := range m.openSteps() {
+		if m.isOver(step) {
+			delete(m.open, step)
+			m.emit(Ended{step})
+		}
+	}
+}
 
-// FleetWillRun notes that the fleet runs for a step, until that ends or FleetStopped.
-func (m *Machine) FleetWillRun(step uint64, now time.Time) {
-	if m.Open(step, now) == nil {
-		m.fleetRuns = true
+// SessionEnded ends the open steps, since the coordinator gives them up and cannot say so.
+func (m *Machine) SessionEnded() {
+	for _, step := range m.openSteps() {
+		m.End(step, m.spared...)
+	}
+}
+
+// FleetWillRun notes that the fleet runs for a user's step, until that ends or FleetStopped.
+func (m *Machine) FleetWillRun(step uint64, now time.Time, beside ...uint64) {
+	if m.Open(step, now, beside...) == nil {
+		m.fleetRuns = step
 	}
 }
 
 // FleetStopped says that a pause has begun.
-func (m *Machine) FleetStopped() { m.fleetRuns = false }
+func (m *Machine) FleetStopped() { m.fleetRuns = 0 }
 
-// FleetRuns reports whether the fleet runs only for a step, so that no other hit may stop it.
-func (m *Machine) FleetRuns() bool { return m.fleetRuns }
+// FleetRuns reports whether the fleet runs for a user's step, so that no other stop may be shown.
+func (m *Machine) FleetRuns() bool { return m.IsOpen(m.fleetRuns) }
 
 // AddLeg gives an open step a leg in a process, whose traps the owner then arms.
 func (m *Machine) AddLeg(step uint64, pid int, vital, review bool, now time.Time) (LegID, error) {
-	if step != m.step {
+	if !m.IsOpen(step) {
 		return 0, ErrOver
 	}
-	l := &leg{id: m.nextLeg(), pid: pid, vital: vital, since: now}
+	l := &leg{id: m.nextLeg(), step: step, pid: pid, vital: vital, since: now}
 	if review {
 		l.review = firstReview
 	}
@@ -360,7 +383,7 @@ func (m *Machine) arrive(l *leg, now time.Time) {
 }
 
 func (m *Machine) fail(l *leg, why error) {
-	m.emit(Fail{m.step, why})
+	m.emit(Fail{l.step, why})
 	m.close(l, true)
 }
 
@@ -403,10 +426,10 @@ func (l *leg) due() time.Time {
 
 // Due returns when Tick has work to do, or the zero time.
 func (m *Machine) Due() time.Time {
-	if m.step == 0 {
+	if len(m.open) == 0 {
 		return time.Time{}
 	}
-	due := m.deadline
+	due := slices.MinFunc(slices.Collect(maps.Values(m.open)), time.Time.Compare)
 	for _, l := range m.legs {
 		if at := l.due(); !at.IsZero() && at.Before(due) {
 			due = at
@@ -417,8 +440,10 @@ func (m *Machine) Due() time.Time {
 
 // Tick does what is due.
 func (m *Machine) Tick(now time.Time) {
-	if m.step != 0 && !now.Before(m.deadline) {
-		m.End(m.step)
+	for _, step := range m.openSteps() {
+		if !now.Before(m.open[step]) {
+			m.End(step, m.spared...)
+		}
 	}
 	for _, l := range slices.Clone(m.legs) {
 		switch at := l.due(); {

@@ -69,9 +69,13 @@ func (s *stage) do(command string) string {
 	words := append(strings.Fields(command), "", "")
 	n, _ := strconv.ParseUint(words[1], 10, 32)
 	id, err := LegID(n), error(nil)
+	var beside []uint64
+	if words[2] == "beside" {
+		beside = append(beside, must.Get(strconv.ParseUint(words[3], 10, 32)))
+	}
 	switch words[0] {
 	case "open":
-		err = s.Open(n, s.now)
+		err = s.Open(n, s.now, beside...)
 	case "leg":
 		_, err = s.AddLeg(n, 1, true, words[2] == "shared", s.now)
 	case "alone":
@@ -95,7 +99,7 @@ func (s *stage) do(command string) string {
 	case "stopped":
 		s.FleetStopped()
 	case "end":
-		s.End(n)
+		s.End(n, beside...)
 	case "session":
 		s.SessionEnded()
 	case "refuse":

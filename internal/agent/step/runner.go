@@ -40,10 +40,10 @@ type Runner struct {
 	config Config
 	ctx    context.Context
 
-	mu      sync.Mutex // taken before the pauses'; guards the rest, the course and each leg's traps
+	mu      sync.Mutex // taken before the pauses'; guards the rest, the courses and each leg's traps
 	machine *Machine
 	alarm   notify.Alarm
-	course  *course // of the step that is open
+	courses map[uint64]*course // of the steps that are open
 	legs    map[LegID]*legTraps
 }
 
@@ -54,7 +54,7 @@ func NewRunner(ctx context.Context, config Config) *Runner {
 		made++
 		return members.EntryTrap + 1 + made%(1<<30)
 	}
-	r := &Runner{config: config, ctx: ctx, machine: NewMachine(config.Pauses, nextLeg), legs: map[LegID]*legTraps{}}
+	r := &Runner{config: config, ctx: ctx, machine: NewMachine(config.Pauses, nextLeg), courses: map[uint64]*course{}, legs: map[LegID]*legTraps{}}
 	r.alarm.Ring = func() { r.do(func(m *Machine) { m.Tick(time.Now()) }) }
 	return r
 }
@@ -96,41 +96,35 @@ func (r *Runner) carryOut(effect Effect) {
 	case Fail:
 		go r.fail(e.Step, e.Why.Error())
 	case Closed:
-		r.legs[e.Leg].disarm()
+		r.disarm(r.legs[e.Leg])
 		delete(r.legs, e.Leg)
 	case Ended:
-		r.course.end()
-		r.course = nil
+		r.endCourse(e.Step)
 	}
 }
 
 // open returns the course of a step that has not ended.
-func (r *Runner) open(step uint64) (c *course, err error) {
-	r.do(func(m *Machine) { err = m.Open(step, time.Now()) })
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if err != nil || r.machine.step != step {
-		return nil, ErrOver
-	}
-	if r.course == nil {
-		r.course = newCourse(r.ctx, step)
-	}
-	return r.course, nil
+func (r *Runner) open(id hostapi.StepID) (c *course, err error) {
+	r.do(func(m *Machine) {
+		err = m.Open(id.Step, time.Now(), id.Beside...)
+		if err == nil && r.courses[id.Step] == nil {
+			r.courses[id.Step] = newCourse(r.ctx, id)
+		}
+		c = r.courses[id.Step]
+	})
+	return c, err
 }
 
 // Begin arms a step, and lets its process run for a moment.
 func (r *Runner) Begin(ctx context.Context, request hostapi.BeginStepRequest) (hostapi.StepBegun, error) {
 	return members.Read(r.config.Members, request.At.Incarnation, func(m *members.Member) (begun hostapi.StepBegun, err error) {
-		c, err := r.open(request.Step)
+		c, err := r.open(request.StepID)
 		if err != nil {
 			return begun, err
 		}
 		from := r.config.Parked.Find(m, request.At.Hit)
 		if from == nil || !r.config.Pauses.AwaitShown(ctx, from.At()) {
 			return begun, rpc.Errorf(rpc.Conflict, "the hit's thread has gone on")
-		}
-		if request.GivesWay && r.config.Parked.IsAlsoAtStop(from) {
-			return begun, rpc.Errorf(rpc.Conflict, "another hit was waiting to be shown")
 		}
 		var l *legTraps
 		var plan hostapi.LegPlan
@@ -151,7 +145,10 @@ func (r *Runner) Begin(ctx context.Context, request hostapi.BeginStepRequest) (h
 		if err := r.config.Pauses.AwaitRenewal(c.ctx); err != nil {
 			return begun, err
 		}
-		m.Traps.Resume(from.Hit) // other users' hits may share the thread
+		// Other hits may share the thread. A user's step takes it from other stops. Otherwise it goes on once all have let it.
+		if !request.IsRecorded && !r.config.Parked.IsAlsoRecorded(from) {
+			m.Traps.Resume(from.Hit)
+		}
 		from.Release()
 		begun.NeedsFleet = request.Follows() || !r.runAlone(l)
 		return begun, nil
@@ -172,7 +169,7 @@ func (r *Runner) runAlone(l *legTraps) bool {
 // AwaitReturn makes a step end where a remote call returns.
 func (r *Runner) AwaitReturn(_ context.Context, request hostapi.ReturnRequest) (hostapi.ReturnPlan, error) {
 	return members.Read(r.config.Members, uint64(request.Link.Incarnation), func(m *members.Member) (reply hostapi.ReturnPlan, err error) {
-		c, err := r.open(request.Step)
+		c, err := r.open(request.StepID)
 		if err != nil {
 			return reply, err
 		}
@@ -189,24 +186,24 @@ func (r *Runner) AwaitReturn(_ context.Context, request hostapi.ReturnRequest) (
 
 // RunFor says that the fleet is about to run for a step.
 func (r *Runner) RunFor(_ context.Context, id hostapi.StepID) (api.None, error) {
-	r.do(func(m *Machine) { m.FleetWillRun(id.Step, time.Now()) })
+	r.do(func(m *Machine) { m.FleetWillRun(id.Step, time.Now(), id.Beside...) })
 	return api.None{}, nil
 }
 
-// End removes what is left of a step and of all earlier ones. If one was running its process alone, that is frozen on return.
+// End removes what is left of a step. If that was running its process alone, that is frozen on return.
 func (r *Runner) End(_ context.Context, id hostapi.StepID) (api.None, error) {
-	r.do(func(m *Machine) { m.End(id.Step) })
+	r.do(func(m *Machine) { m.End(id.Step, id.Beside...) })
 	r.config.Pauses.Settle()
 	return api.None{}, nil
 }
 
-// SessionEnded ends the step.
+// SessionEnded ends the steps.
 func (r *Runner) SessionEnded() { r.do((*Machine).SessionEnded) }
 
 // FleetStopped says that a pause has begun.
 func (r *Runner) FleetStopped() { r.do((*Machine).FleetStopped) }
 
-// FleetRuns reports whether the fleet runs only for a step, so that no other hit may stop it.
+// FleetRuns reports whether the fleet runs for a user's step, so that no other stop may be shown.
 func (r *Runner) FleetRuns() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -216,7 +213,12 @@ func (r *Runner) FleetRuns() bool {
 // Dispatch starts on a thread at a step's trap. It waits for no reader.
 func (r *Runner) Dispatch(p *parked.Thread) {
 	var known bool
-	r.do(func(m *Machine) { known = m.Trapped(p.Breakpoint, p.Member.PID, p.At(), time.Now()) })
+	r.do(func(m *Machine) {
+		known = m.Trapped(p.Breakpoint, p.Member.PID, p.At(), time.Now())
+		if known && r.legs[p.Breakpoint].course.isRecorded {
+			p.MarkAsRecorded()
+		}
+	})
 	switch {
 	case known:
 	case p.Member.Local == nil || !p.Member.Traps.IsParked(p.Hit):
@@ -293,7 +295,7 @@ func (r *Runner) armLeg(c *course, m *members.Member, name string, plan hostapi.
 			return
 		}
 		r.legs[l.id] = l
-		if err = l.arm(plan); err == nil && vital {
+		if err = r.arm(l, plan); err == nil && vital {
 			exited := errors.New("process " + m.Name + " exited")
 			err = proc.Watch(l.ctx, m.ID, func() { go r.do(func(machine *Machine) { machine.Exited(l.id, exited) }) })
 		}
@@ -321,7 +323,7 @@ func (r *Runner) advance(l *legTraps, armed hostapi.LegPlan, e Plan) {
 	}
 	r.do(func(m *Machine) {
 		if l.plan = plan; err == nil && (plan.Progress == hostapi.Going || plan.Progress == hostapi.Leaving && len(plan.Places) > 0) {
-			err = l.arm(plan)
+			err = r.arm(l, plan)
 		}
 		m.Planned(l.id, plan, err, time.Now())
 	})

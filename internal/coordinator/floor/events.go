@@ -36,6 +36,10 @@ type Hit struct {
 	Reading any
 	// IsStranded says that its pause is the last leader's, of which this one's clock knows nothing.
 	IsStranded bool
+	// RanAlone says that it is the end of a step, and that no other process has run or changed since the hit before.
+	RanAlone bool
+
+	moves uint64 // the machine's, when it came
 }
 
 // An Event is one of the types below.
@@ -61,7 +65,7 @@ type (
 	}
 	// Changed says that a variable may have been.
 	Changed struct{}
-	// BeginStep starts the one step, from the hit being shown.
+	// BeginStep starts a user's step, from the hit being shown.
 	BeginStep struct {
 		Holder
 		Admin  bool
@@ -222,8 +226,6 @@ type (
 	JobEnded struct {
 		Job uint64
 		Err error
-		// GaveWay says that it is a record which ended early for another user's stop.
-		GaveWay bool
 	}
 	// LetGo says that a queued hit's thread goes on without its turn.
 	LetGo struct {

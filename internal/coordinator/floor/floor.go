@@ -29,10 +29,10 @@ type Floor struct {
 	mu       sync.Mutex // taken before the clock's, and the disk's queue
 	machine  *Machine
 	alarm    notify.Alarm
-	step     *Step
-	failed   map[*Step]bool  // those steps whose processes may still be running alone
-	jobs     map[uint64]*Job // under way
-	jobOfHit map[string]*Job // those, and the ones that have just ended
+	steps    map[uint64]*Step // under way
+	failed   map[*Step]bool   // those steps whose processes may still be running alone
+	jobs     map[uint64]*Job  // under way
+	jobOfHit map[string]*Job  // those, and the ones that have just ended
 }
 
 // An Outcome is what an event's sender needs to know of its effects.
@@ -46,7 +46,7 @@ type Outcome struct {
 
 // New returns the floor of a running fleet. Its crew's work ends with ctx.
 func New(ctx context.Context, clock Stopper, crew Crew, holdLimit time.Duration, audit func(user, action, detail string)) *Floor {
-	f := &Floor{ctx: ctx, clock: clock, crew: crew, audit: audit, machine: NewMachine(holdLimit, time.Now()), failed: map[*Step]bool{}, jobs: map[uint64]*Job{}, jobOfHit: map[string]*Job{}}
+	f := &Floor{ctx: ctx, clock: clock, crew: crew, audit: audit, machine: NewMachine(holdLimit, time.Now()), steps: map[uint64]*Step{}, failed: map[*Step]bool{}, jobs: map[uint64]*Job{}, jobOfHit: map[string]*Job{}}
 	f.alarm.Ring = func() { f.Tell(Tick{}) }
 	return f
 }
@@ -168,7 +168,7 @@ func (f *Floor) AwaitHit(ctx context.Context) error {
 	return f.changed.Until(ctx, func() bool {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		return f.machine.current.isShown() && f.machine.step == nil
+		return f.machine.current != nil && f.machine.Standstill() != 0
 	})
 }
 
@@ -176,10 +176,11 @@ func (f *Floor) AwaitHit(ctx context.Context) error {
 func (f *Floor) Hits() (current *Hit, all []*Hit) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.machine.current.isShown() {
-		current = f.machine.current
+	current, all = f.machine.current, slices.Clone(f.machine.queue)
+	if current != nil {
+		all = append(all, current)
 	}
-	return current, slices.DeleteFunc(append(slices.Clone(f.machine.queue), current), func(hit *Hit) bool { return !hit.isShown() })
+	return current, all
 }
 
 // Announce is Ask for the event of that name, and returns the hit's pause. A repeated hit gets the same one

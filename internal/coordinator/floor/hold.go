@@ -26,8 +26,6 @@ func (h hold) hasChosenLength() bool {
 	return slices.ContainsFunc(h.claims, func(c claim) bool { return c.chosen })
 }
 
-func (h hold) records() bool { return Holder{User: h.User}.records() }
-
 func (h hold) isUnclaimed() bool { return len(h.claims) == 0 }
 
 func (h hold) reason() string {

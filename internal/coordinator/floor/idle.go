@@ -6,7 +6,7 @@ import (
 )
 
 // Idle returns a user who holds the fleet and has done nothing for some time, and the others who wait for that user.
-// They wait if they have a hit in the queue, were refused because of a hold, or are among those expecting a hit.
+// They wait if they have a hit in the queue or a record, were refused because of a hold, or are among those expecting a hit.
 // The user is empty if there is no such hold. One whose length was asked for is never idle within that length.
 func (m *Machine) Idle(now time.Time, limit time.Duration, expecting []string) (user string, waiting []string) {
 	if m.step != nil || m.isBeingKept(m.current) {
@@ -14,12 +14,17 @@ func (m *Machine) Idle(now time.Time, limit time.Duration, expecting []string) (
 	}
 	for _, h := range m.holds {
 		asked := slices.ContainsFunc(h.claims, func(c claim) bool { return now.Before(c.askedUntil) })
-		if h.records() || asked || now.Sub(h.active) < limit {
+		if asked || now.Sub(h.active) < limit {
 			continue
 		}
 		waiting = slices.Concat(expecting, m.refused)
 		for _, hit := range m.queue {
 			waiting = append(waiting, hit.Owner)
+		}
+		for _, j := range m.jobs {
+			if j.record != nil {
+				waiting = append(waiting, j.user.User)
+			}
 		}
 		// Whoever else has the stop that is shown is using this pause, and waits only if a step was refused.
 		waiting = slices.DeleteFunc(waiting, func(other string) bool {
@@ -46,7 +51,7 @@ func (m *Machine) yield(e Yield) {
 		return
 	}
 	notice := "the hold ended: " + e.Why
-	if i == 0 && m.current.isShown() {
+	if i == 0 && m.current != nil {
 		m.yielded, notice = m.current.ID, notice+keepingNotice(m.current)
 	}
 	m.dropAbsent(func(h hold) bool { return h.User == e.User }, e.Why)

@@ -10,7 +10,6 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
-	"lull.example/lull/internal/horizon/pacer"
 )
 
 // A job copies a hit's processes, perhaps records steps from there, and then stores the copies.
@@ -34,11 +33,11 @@ const (
 var ErrPauseEnded = errors.New("the pause ended while its processes were being copied")
 
 type job struct {
-	id       uint64
-	kind     api.JobKind
-	user     Holder
-	hit      *Hit
-	deadline time.Time
+	id   uint64
+	kind api.JobKind
+	user Holder
+	hit  *Hit
+	time allowance
 
 	last    *Hit      // the latest that it was to copy
 	copyBy  time.Time // zero unless that copy is under way
@@ -46,13 +45,17 @@ type job struct {
 	moments int       // copied so far
 	record  *record   // nil once it takes no more steps
 	failure error     // why it has fewer moments than it should
-	gaveWay bool      // that was for another user's stop
 	storing bool
 
-	isParting bool // its user has vanished
+	awaitsCopy bool // its first, which cannot begin while a step runs some process
+	isParting  bool // its user has vanished
 }
 
 func (j *job) copies() bool { return !j.copyBy.IsZero() }
+
+func (j *job) keepsPause() bool { return j.copies() || j.awaitsCopy || j.record.keepsPause() }
+
+func (m *Machine) jobsKeepPause() bool { return slices.ContainsFunc(m.jobs, (*job).keepsPause) }
 
 // ofStop reports whether the job keeps a stop that was shown. Its snapshot takes the place
 // of that stop's recorded stack, so it is whole or it is not kept.
@@ -63,15 +66,15 @@ func (m *Machine) Copying() bool { return slices.ContainsFunc(m.jobs, (*job).cop
 
 // Jobs describes the step and the jobs that are under way.
 func (m *Machine) Jobs() (list []api.Job) {
-	if s := m.step; s != nil && !s.by.records() {
-		list = append(list, api.Job{Kind: api.JobStep, Owner: s.by.User, Hit: s.from.ID, Stage: api.Stepping, Expires: s.deadline})
+	if s := m.step; s != nil {
+		list = append(list, api.Job{Kind: api.JobStep, Owner: s.by.User, Hit: s.from.ID, Stage: api.Stepping, Expires: s.time.endAsOf(m.now)})
 	}
 	for _, j := range m.jobs {
-		about := api.Job{Kind: j.kind, Owner: j.user.User, Hit: j.hit.ID, Stage: api.Copying, Steps: max(0, j.moments-1), Expires: j.deadline}
+		about := api.Job{Kind: j.kind, Owner: j.user.User, Hit: j.hit.ID, Stage: api.Copying, Steps: max(0, j.moments-1), Expires: j.time.endAsOf(m.now)}
 		switch {
 		case j.storing:
 			about.Stage = api.Storing
-		case j.record == nil:
+		case j.record == nil && j.copies():
 			about.Expires = j.copyBy
 		case j.moments > 0:
 			about.Stage = api.Stepping
@@ -90,17 +93,16 @@ func (m *Machine) findJob(match func(*job) bool) *job {
 
 func (m *Machine) addJob(kind api.JobKind, user Holder, hit *Hit) *job {
 	m.lastJob++
-	j := &job{id: m.lastJob, kind: kind, user: user, hit: hit, deadline: m.now.Add(jobLimit)}
+	j := &job{id: m.lastJob, kind: kind, user: user, hit: hit, time: allowance{end: m.now.Add(jobLimit)}}
 	m.jobs = append(m.jobs, j)
 	m.emit(JobBegun{j.id, kind, user.User, hit})
 	return j
 }
 
-func (m *Machine) beginJob(kind api.JobKind, user Holder, hit *Hit, limit time.Duration) *job {
+func (m *Machine) beginJob(kind api.JobKind, user Holder, hit *Hit, limit time.Duration) {
 	j := m.addJob(kind, user, hit)
 	j.isParting = limit == partingLimit
 	m.copy(j, hit, limit)
-	return j
 }
 
 func (m *Machine) adopt(hit *Hit) { m.addJob(api.JobSnapshot, hit.Holder, hit).moments = 1 }
@@ -113,7 +115,7 @@ func (m *Machine) copy(j *job, hit *Hit, limit time.Duration) {
 // prolongCopy does nothing for a user who has vanished, whose hold must end.
 func (m *Machine) prolongCopy(id uint64) {
 	j := m.findJob(func(j *job) bool { return j.id == id && j.copies() && !j.isParting })
-	if j != nil && m.now.Before(j.deadline) {
+	if j != nil && !m.hasPassed(j.time.due()) {
 		j.copyBy = m.now.Add(copyLimit + copyGrace)
 		m.emit(Prolong{j.id, copyLimit})
 	}
@@ -122,9 +124,9 @@ func (m *Machine) prolongCopy(id uint64) {
 func (m *Machine) keep(e Keep) {
 	conflict := func(text string) { m.emit(Refused{rpc.Errorf(rpc.Conflict, "%s", text)}) }
 	switch {
-	case !m.stopped || !m.isHeld():
+	case !m.isHeld():
 		conflict("the fleet is running, so there is no stop to keep")
-	case !m.current.isShown():
+	case m.current == nil:
 		conflict("the fleet was paused by hand, so there is no request to keep; continue without --keep")
 	case m.stop != e.Stop:
 		conflict("that stop has ended, so it cannot be kept")
@@ -141,7 +143,7 @@ func (m *Machine) isBeingKept(hit *Hit) bool {
 
 // rescue keeps the stop that is shown, if its holder is about to lose it unasked. It returns the end of the notice.
 func (m *Machine) rescue(loses func(hold) bool, limit time.Duration) string {
-	if !m.current.isShown() || m.step != nil || !loses(m.holds[0]) {
+	if m.current == nil || m.recordRunsAlone() || m.step != nil || !loses(m.holds[0]) {
 		return ""
 	}
 	if !m.isBeingKept(m.current) {
@@ -188,7 +190,8 @@ func (m *Machine) copied(e Copied) {
 }
 
 func (m *Machine) endCopy(j *job, err error) {
-	if j.copyBy = (time.Time{}); err == nil {
+	j.copyBy, j.awaitsCopy = time.Time{}, false
+	if err == nil {
 		j.moments++
 	} else {
 		m.endRecord(j, err)
@@ -199,7 +202,7 @@ func (m *Machine) endCopy(j *job, err error) {
 // cutShort ends the parts of a job that hold the fleet.
 func (m *Machine) cutShort(j *job, why error) {
 	switch {
-	case j.copies():
+	case j.copies(), j.awaitsCopy:
 		m.endCopy(j, why)
 	case j.record != nil:
 		m.endRecord(j, why)
@@ -225,32 +228,34 @@ func (m *Machine) evictJobs(e Evict) {
 
 // advanceJobs does whatever the last event has made possible.
 func (m *Machine) advanceJobs() {
-	for again := true; again; { // one record's end may be another's turn
-		again = false
-		for _, j := range m.jobs {
-			if j.record != nil {
-				m.advanceRecord(j)
-				again = again || j.record == nil
-			}
+	if len(m.holds) == 0 && len(m.queue) > 0 && !m.recordRunsAlone() {
+		m.showNext()
+		m.version++
+	}
+	for _, j := range m.jobs {
+		if j.awaitsCopy && !m.runsAlone() {
+			j.awaitsCopy = false
+			m.copy(j, j.hit, copyLimit)
 		}
 	}
-	m.resumeIfFree()
 	for _, j := range m.jobs {
-		if !j.storing && !j.copies() && j.record == nil {
+		if j.record != nil {
+			m.advanceRecord(j)
+		}
+	}
+	m.runForStep()
+	if m.pause != 0 && len(m.holds) == 0 && !m.jobsKeepPause() {
+		m.resume()
+	}
+	for _, j := range m.jobs {
+		if !j.storing && !j.keepsPause() && j.record == nil {
 			m.store(j)
 		}
 	}
 }
 
-func (m *Machine) resumeIfFree() {
-	if m.pause != 0 && len(m.holds) == 0 && !m.Copying() {
-		m.emit(Resume{m.pause, pacer.Normal})
-		m.clear()
-	}
-}
-
 func (m *Machine) store(j *job) {
-	j.storing, j.deadline = true, m.now.Add(jobLimit)
+	j.storing, j.time = true, allowance{end: m.now.Add(jobLimit)}
 	store := Store{Job: j.id, Moments: j.moments, Whole: j.ofStop()}
 	if j.kind != api.JobKeep { // whose user resumes only once it is stored
 		store.After = j.pause
@@ -272,7 +277,7 @@ func (m *Machine) endJob(j *job, err error) {
 		err = cmp.Or(j.failure, err)
 	}
 	m.jobs = slices.DeleteFunc(m.jobs, func(other *job) bool { return other == j })
-	m.emit(JobEnded{j.id, err, j.gaveWay})
+	m.emit(JobEnded{j.id, err})
 	outcome := "; its stop was kept, and reads with --hit " + j.hit.ID
 	if err != nil {
 		outcome = "; its stop could not be kept: " + err.Error()
@@ -282,24 +287,22 @@ func (m *Machine) endJob(j *job, err error) {
 	m.version++
 }
 
-// due returns the job's nearest deadline.
+// due returns the job's nearest deadline, or the zero time.
 func (j *job) due() time.Time {
 	if j.copies() {
 		return j.copyBy
 	}
-	return j.deadline
+	return j.time.due()
 }
 
 func (m *Machine) expireJobs() {
 	for _, j := range slices.Clone(m.jobs) {
 		switch {
-		case m.now.Before(j.due()):
+		case !m.hasPassed(j.due()):
 		case j.storing:
 			m.endJob(j, fmt.Errorf("it was not stored in %v", jobLimit))
-		case j.copies():
+		case j.copies(), j.awaitsCopy:
 			m.endCopy(j, errors.New("its processes were not copied in time"))
-		case slices.ContainsFunc(m.queue, func(hit *Hit) bool { return hit.Holder == j.record.Holder }):
-			m.giveWay(j, errNoTurn)
 		default:
 			m.endRecord(j, fmt.Errorf("a record may take %v", jobLimit))
 		}

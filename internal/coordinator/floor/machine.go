@@ -10,7 +10,6 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
-	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -39,7 +38,7 @@ type Machine struct {
 	queue     []*Hit
 	jobs      []*job
 	lastJob   uint64
-	step      *step // under way, or nil
+	step      *step // a user's, or nil
 	notice    string
 	yielded   string   // the last hit whose stop was kept because its user was idle
 	refused   []string // the users who were refused something in this pause, because another held it
@@ -69,25 +68,28 @@ func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
 // State is what everyone is shown.
 func (m *Machine) State() api.FleetState {
 	state := api.FleetState{Version: m.version, State: api.Running, Stop: m.stop, Sets: m.sets, Notice: m.notice, Yielded: m.yielded}
-	if !m.stopped || !m.isHeld() {
-		state.Stopping = m.current.isShown() || slices.ContainsFunc(m.queue, (*Hit).isShown)
+	if !m.isHeld() {
+		state.Stopping = m.current != nil || len(m.queue) > 0
 		return state
 	}
 	state.State, state.Queued = api.Paused, len(m.queue)
-	if m.current.isShown() {
+	if m.current != nil {
 		state.Hit = new(m.current.Hit)
 	}
 	for _, h := range m.holds {
-		if !h.records() {
-			state.Holds = append(state.Holds, api.Hold{Owner: h.User, Reason: h.reason(), Expires: h.expires()})
-		}
+		state.Holds = append(state.Holds, api.Hold{Owner: h.User, Reason: h.reason(), Expires: h.expires()})
 	}
 	return state
 }
 
+// isHeld reports whether the fleet has stopped for some user. It has not while a record finishes a step that had begun before.
+func (m *Machine) isHeld() bool {
+	return m.stopped && len(m.holds) > 0 && (m.step != nil || !m.recordRunsAlone())
+}
+
 // Standstill returns a number that stays the same for as long as no process may run. It is zero while one may.
 func (m *Machine) Standstill() uint64 {
-	if m.pause == 0 || m.step != nil {
+	if m.pause == 0 || m.step != nil || m.recordRunsAlone() {
 		return 0
 	}
 	return m.moves
@@ -113,6 +115,7 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.mayChange(e)
 	case Changed:
 		m.sets++
+		m.noteChange()
 		m.version++
 	case Dequeue:
 		m.dequeue(func(hit *Hit) bool { return slices.Contains(e.Breakpoints, hit.Breakpoint) })
@@ -142,26 +145,27 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.stored(e)
 	case Tick:
 		m.expireJobs()
-		m.expireStep()
+		m.expireSteps()
 	default:
 		m.stepEvent(event)
 	}
 	m.endOvertakenStep()
-	m.runForStep()
 	m.advanceJobs()
+	m.suspendAllowances()
 	return m.effects
 }
 
-// Due returns the next deadline of the step or a job, or the zero time.
+// Due returns the next deadline of a step or a job, or the zero time.
 func (m *Machine) Due() time.Time {
 	var deadlines []time.Time
-	if m.step != nil {
-		deadlines = append(deadlines, m.step.deadline)
+	for _, s := range m.allSteps() {
+		deadlines = append(deadlines, s.time.due())
 	}
 	for _, j := range m.jobs {
 		deadlines = append(deadlines, j.due())
 	}
-	if deadlines == nil {
+	deadlines = slices.DeleteFunc(deadlines, time.Time.IsZero)
+	if len(deadlines) == 0 {
 		return time.Time{}
 	}
 	return slices.MinFunc(deadlines, time.Time.Compare)
@@ -173,12 +177,10 @@ func (m *Machine) holdOf(user string) int {
 	return slices.IndexFunc(m.holds, func(h hold) bool { return h.User == user })
 }
 
-// letGo empties the queue, and tells of each user's hit in it.
+// letGo empties the queue, and tells of each hit in it.
 func (m *Machine) letGo(why string, forStep bool) {
 	for _, hit := range m.queue {
-		if hit.isShown() {
-			m.emit(LetGo{hit, why, forStep})
-		}
+		m.emit(LetGo{hit, why, forStep})
 	}
 	m.dequeue(func(*Hit) bool { return true })
 }
@@ -194,10 +196,11 @@ func (m *Machine) clear() {
 	m.refused = nil
 	m.moves++
 	for _, j := range m.jobs {
-		if j.copies() {
+		if j.copies() || j.awaitsCopy {
 			m.endCopy(j, ErrPauseEnded)
 		}
 	}
+	m.endRecords((*job).keepsPause, errLostPause)
 	m.version++
 }
 
@@ -217,7 +220,7 @@ func (m *Machine) inPause(e Stopped) {
 		m.clear()
 		m.pause = e.Pause
 	}
-	if announced, _ := e.For.(Announce); !m.isHeld() && (announced.Hit == nil || !announced.Copy) && (m.step == nil || !m.step.by.records()) {
+	if len(m.holds) == 0 && m.isForUser(e.For) {
 		m.notice = ""
 		m.stop++
 	}
@@ -229,16 +232,28 @@ func (m *Machine) inPause(e Stopped) {
 		if m.step != nil && !m.step.running { // or its process would run alone in this hold
 			m.failStep(m.step.id, cause.User+" paused the fleet")
 		}
+		m.endRecords(func(j *job) bool { return j.user.User == cause.User }, errors.New(cause.User+" paused the fleet"))
 	case Announce:
 		m.admit(cause.Hit)
 	case Arrive:
-		m.arrive(cause.Hit)
+		m.arrive(cause)
 	case FailStep:
 		m.step.running = false
 		m.hold(Hold{Holder: m.step.by, Reason: "a step did not finish"})
 		m.failStep(cause.Step, cause.Why)
 	}
 	m.emit(Granted{Pause: m.pause})
+}
+
+// isForUser reports whether someone is to be shown the stop that an event has caused.
+func (m *Machine) isForUser(cause Event) bool {
+	switch e := cause.(type) {
+	case Announce:
+		return !e.Copy
+	case Arrive:
+		return m.isStep(e.Step)
+	}
+	return true
 }
 
 func (m *Machine) hold(e Hold) {
@@ -268,7 +283,7 @@ func (m *Machine) announce(e Announce) {
 		m.emit(Refused{errWithdrawn})
 	case ruled:
 		m.emit(Granted{pause, true})
-	case m.step != nil && m.step.running:
+	case m.step != nil && m.step.running && !e.Copy:
 		m.emit(Refused{ErrStepping})
 	default:
 		m.emit(Stop{e})
@@ -284,10 +299,11 @@ func (m *Machine) withdraw(threads []hostapi.Start) {
 		m.withdrawn[at] = true
 	}
 	m.dequeue(func(hit *Hit) bool { return m.withdrawn[hit.At] })
+	m.endRecords(func(j *job) bool { return j.record.step == nil && m.withdrawn[j.record.at.At] }, errWithdrawn)
 	if hit := m.current; hit != nil && m.withdrawn[hit.At] {
 		why := fmt.Sprintf("hit %s went on, because %v", hit.ID, errWithdrawn)
 		m.emit(Audit{hit.Owner, "hold ended", why})
-		m.release(func(h hold) bool { return h.User == hit.holder().User }, why)
+		m.release(func(h hold) bool { return h.User == hit.Owner }, why)
 	}
 }
 
@@ -295,18 +311,15 @@ func (m *Machine) admit(hit *Hit) {
 	if len(m.rulings) >= rememberedRulings && len(m.holds) == 0 {
 		clear(m.rulings)
 	}
-	m.rulings[hit.ID] = m.pause
+	hit.moves, m.rulings[hit.ID] = m.moves, m.pause
 	switch {
 	case hit.Record > 0:
-		m.beginRecord(hit)
+		j := m.addJob(api.JobRecord, hit.Holder, hit)
+		j.awaitsCopy, j.record = true, &record{at: hit}
 	case hit.Copy:
-		m.beginJob(api.JobSnapshot, hit.Holder, hit, copyLimit)
-	}
-	if (!hit.Copy || hit.Holder.records()) && !m.current.overtakes(hit) {
+		m.addJob(api.JobSnapshot, hit.Holder, hit).awaitsCopy = true
+	case !m.current.overtakes(hit):
 		m.queue = append(m.queue, hit)
-	}
-	if len(m.holds) == 0 && len(m.queue) > 0 {
-		m.showNext()
 	}
 	m.emit(Audit{hit.Owner, "pause", "hit " + hit.ID})
 }
@@ -314,13 +327,13 @@ func (m *Machine) admit(hit *Hit) {
 // showNext shows the waiting hit whose owner has gone longest without a turn.
 func (m *Machine) showNext() {
 	hit := slices.MinFunc(m.queue, func(a, b *Hit) int { return cmp.Compare(m.lastTurn[a.Owner], m.lastTurn[b.Owner]) })
-	m.show(hit, []claim{{session: hit.holder().Session}})
+	m.show(hit, []claim{{session: hit.Holder.Session}})
 }
 
 // show makes a hit the current one, and gives the stop to some clients of its owner.
 // Each has it for the usual time, unless it has been granted longer.
 func (m *Machine) show(hit *Hit, clients []claim) {
-	h := hold{User: hit.holder().User}
+	h := hold{User: hit.Owner}
 	if i := m.holdOf(h.User); i >= 0 {
 		h = m.holds[i]
 		m.holds = slices.Delete(m.holds, i, i+1)
@@ -350,10 +363,10 @@ func (m *Machine) proceed(e Continue) {
 	case e.Stop > m.stop, e.Force && e.Stop != 0 && e.Stop != m.stop: // it is an earlier coordinator's stop, or has ended
 	case e.Force:
 		m.letGo(everyones, false)
-		m.failStep(m.steps, everyones)
+		m.endSteps(everyones)
 		m.release(func(hold) bool { return true }, everyones)
 		m.emit(Audit{e.Name, "continue", everyones})
-	case !m.stopped || !m.isHeld(): // a hit that nobody has seen yet must not be skipped
+	case !m.isHeld(): // a hit that nobody has seen yet must not be skipped
 	case holdsIt:
 		if m.release(func(h hold) bool { return h.User == e.Name && h.since <= e.Stop }, "") {
 			m.emit(Audit{e.Name, "continue", ""})
@@ -364,6 +377,23 @@ func (m *Machine) proceed(e Continue) {
 		m.emit(Audit{e.Name, "continue", everyones})
 	default:
 		m.refuseHeld(e.Name)
+	}
+}
+
+// endSteps ends the user's step, and every record.
+func (m *Machine) endSteps(why string) {
+	if m.step != nil {
+		m.failStep(m.step.id, why)
+	}
+	m.endRecords(func(*job) bool { return true }, errors.New(why))
+}
+
+// noteChange keeps each record from taking any process for unchanged at its next step.
+func (m *Machine) noteChange() {
+	for _, j := range m.jobs {
+		if j.record != nil {
+			j.record.at.moves = 0
+		}
 	}
 }
 
@@ -384,7 +414,7 @@ func (m *Machine) refuseHeld(user string) {
 func (m *Machine) mayChange(e Change) bool {
 	queued := slices.IndexFunc(m.queue, func(hit *Hit) bool { return hit.ID == e.Hit })
 	switch {
-	case !m.stopped || !m.isHeld() || m.step != nil:
+	case !m.isHeld() || m.step != nil:
 		m.emit(Refused{rpc.Errorf(rpc.Conflict, "the fleet is running, or a step is under way; wait for it to stop")})
 	case e.Role.Includes(api.RoleAdmin):
 		return true
@@ -421,7 +451,7 @@ func (m *Machine) release(match func(hold) bool, notice string) bool {
 func (m *Machine) Absent(now time.Time) (users []string) {
 	for i, h := range m.holds {
 		atHit := i == 0 && m.current != nil
-		if now.After(h.expires()) && !h.records() && (atHit || !h.hasChosenLength()) {
+		if now.After(h.expires()) && (atHit || !h.hasChosenLength()) {
 			users = append(users, h.User)
 		}
 	}
@@ -436,7 +466,7 @@ func (m *Machine) expireHolds(e Expire) {
 func (m *Machine) dropAbsent(absent func(hold) bool, why string) {
 	for _, h := range m.holds {
 		if absent(h) {
-			m.dequeue(func(hit *Hit) bool { return hit.Owner == h.User && hit.isShown() })
+			m.dequeue(func(hit *Hit) bool { return hit.Owner == h.User })
 		}
 	}
 	m.drop(absent, why, copyLimit)
@@ -461,7 +491,7 @@ func (m *Machine) endHarmfulPause(e Endangered) {
 		return
 	}
 	m.letGo(e.Why, false)
-	m.failStep(m.steps, e.Why)
+	m.endSteps(e.Why)
 	m.drop(func(hold) bool { return true }, e.Why, partingLimit)
 }
 
@@ -509,11 +539,7 @@ func (m *Machine) follow(e Clock) {
 }
 
 func (m *Machine) resumeUnclaimed(pause uint32) {
-	switch {
-	case m.pause != 0:
-	case m.step != nil:
-		m.emit(Resume{pause, pacer.Step})
-	default:
-		m.emit(Resume{pause, pacer.Normal})
+	if m.pause == 0 {
+		m.emit(Resume{pause, m.pace()})
 	}
 }

@@ -1,6 +1,7 @@
 package floor
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -34,9 +35,10 @@ func randomCommands(seed uint64) (commands []string) {
 // A referee checks the floor's promises from outside, after each command.
 type referee struct {
 	*stage
-	shown   map[string]bool
-	stepper string          // who began the step that has not ended
-	barred  map[string]bool // revoked, or forced off, and not heard from since
+	shown    map[string]bool
+	stepper  string          // who began the step that has not ended
+	recorded map[uint64]bool // the steps of records that have not ended
+	barred   map[string]bool // revoked, or forced off, and not heard from since
 }
 
 func (r *referee) check(command string) error {
@@ -59,8 +61,8 @@ func (r *referee) check(command string) error {
 				return errors.New("the fleet resumes while it is being copied")
 			}
 		case StepBegun:
-			if !e.From.isShown() {
-				r.stepper = "a recorder"
+			if e.IsRecorded {
+				r.recorded[e.Step] = true
 				break
 			}
 			if r.stepper != "" || len(before.Holds) != 1 || user != "root" && before.Hit.Owner != user {
@@ -69,7 +71,15 @@ func (r *referee) check(command string) error {
 			r.stepper = user
 			delete(r.barred, user) // a step that fails leaves its user with the fleet
 		case StepEnded:
-			r.stepper = ""
+			if !r.recorded[e.Step] {
+				r.stepper = ""
+			}
+			delete(r.recorded, e.Step)
+		case Store:
+			isPlain := slices.Contains([]string{"hit", "pause", "continue", "step", "run", "arrive", "snapshot", "record", "clear", "keep"}, words[0]) && words[2] != "--force"
+			if isPlain && !r.off && e.Note != "" && !strings.HasPrefix(r.hitOf[e.Job], cmp.Or(user, "nobody")) {
+				return errors.New("a record is cut short for another user")
+			}
 		}
 	}
 	isNew := after.Hit != nil && (before.Hit == nil || before.Hit.ID != after.Hit.ID)
@@ -84,10 +94,10 @@ func (r *referee) check(command string) error {
 		"a new hit has the number of the old stop":         isNew && after.Stop == before.Stop && before.State == api.Paused,
 		"a change is not announced":                        after.Version == before.Version && !reflect.DeepEqual(same, before),
 		"a user who was put out has a hold":                slices.ContainsFunc(after.Holds, func(h api.Hold) bool { return r.barred[h.Owner] }),
-		"a step outlives its user":                         words[0] == "revoke" && r.stepper == user || words[2] == "--force" && r.stepper != "",
+		"a step outlives its user":                         words[0] == "revoke" && r.stepper == user || words[2] == "--force" && (r.stepper != "" || len(r.recorded) > 0),
 		"a job holds the fleet for a user who was revoked": words[0] == "revoke" && slices.ContainsFunc(r.Jobs(), func(j api.Job) bool { return j.Owner == user && j.Stage != api.Storing }),
 		"a job is overdue":                                 !r.Due().IsZero() && !r.Due().After(r.time),
-		"the floor keeps a pause for nobody":               r.pause != 0 && len(after.Holds) == 0 && len(r.holds) == 0 && !r.Copying(),
+		"the floor keeps a pause for nobody":               r.pause != 0 && len(after.Holds) == 0 && len(r.holds) == 0 && !r.Copying() && !slices.ContainsFunc(r.jobs, func(j *job) bool { return j.record.keepsPause() }),
 		"a user changes another's stop":                    words[0] == "set" && !refused && user != "root" && before.Holds[0].Owner != user,
 		"a user ends another's hold": words[0] == "continue" && user != "root" && slices.ContainsFunc(before.Holds, func(h api.Hold) bool {
 			return h.Owner != user && !slices.ContainsFunc(after.Holds, func(kept api.Hold) bool { return kept.Owner == h.Owner })
@@ -104,14 +114,14 @@ func (r *referee) check(command string) error {
 }
 
 func play(commands []string) (transcript string, err error) {
-	r := referee{stage: newStage(), shown: map[string]bool{}, barred: map[string]bool{}}
+	r := referee{stage: newStage(), shown: map[string]bool{}, recorded: map[uint64]bool{}, barred: map[string]bool{}}
 	for _, command := range slices.Concat(commands, slices.Repeat([]string{"after 5h"}, 5), []string{"clock waits"}) {
 		err := r.check(command)
 		if transcript += command + " => " + r.describe() + "\n"; err != nil {
 			return transcript, err
 		}
 	}
-	if r.clock.Paused || r.stepper != "" || len(r.Jobs()) > 0 {
+	if r.clock.Paused || r.stepper != "" || len(r.recorded) > 0 || len(r.Jobs()) > 0 {
 		err = errors.New("left alone, the fleet does not resume")
 	}
 	return transcript, err

@@ -2,26 +2,56 @@ package floor
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/token"
 )
 
-// A step first runs its one process, within the pause that it began in. If that
+// A step first runs its one process, within the pause that it began in. Only one does that at a time. If that
 // is not enough, the pause ends, and the step's arrival begins the next one.
 type step struct {
 	id         uint64
-	by         Holder
 	from       *Hit
 	limit      time.Duration
-	deadline   time.Time
-	needsFleet bool // the fleet is to run for it, once nothing is being copied
-	running    bool // the fleet runs for it
-	held       hold // that it began in
+	time       allowance
+	needsFleet bool // the fleet is to run for it, once nothing else needs the pause
+
+	// These are for a user's step.
+	by      Holder
+	running bool // its user's pause has ended
+	held    hold // that it began in
+}
+
+// runsAlone is false of a nil step.
+func (s *step) runsAlone() bool { return s != nil && !s.needsFleet }
+
+// runsAlone reports whether some process may be running, though the fleet is paused.
+func (m *Machine) runsAlone() bool { return m.step.runsAlone() || m.recordRunsAlone() }
+
+// allSteps returns the user's step and the records'.
+func (m *Machine) allSteps() (steps []*step) {
+	if m.step != nil {
+		steps = append(steps, m.step)
+	}
+	for _, j := range m.jobs {
+		if j.record != nil && j.record.step != nil {
+			steps = append(steps, j.record.step)
+		}
+	}
+	return steps
+}
+
+func (m *Machine) findStep(id uint64) *step {
+	for _, s := range m.allSteps() {
+		if s.id == id {
+			return s
+		}
+	}
+	return nil
 }
 
 func (m *Machine) stepEvent(event Event) {
@@ -29,15 +59,13 @@ func (m *Machine) stepEvent(event Event) {
 	case BeginStep:
 		m.beginStep(e)
 	case RunForStep:
-		if m.isStep(e.Step) {
-			m.step.needsFleet = true
-		}
+		m.awaitFleet(m.findStep(e.Step))
 	case Arrive:
 		if m.withdrawn[e.At] {
 			m.failStep(e.Step, errWithdrawn.Error())
 		} else if pause, ruled := m.rulings[e.ID]; ruled {
 			m.emit(Granted{pause, true})
-		} else if m.isStep(e.Step) {
+		} else if m.findStep(e.Step) != nil {
 			m.emit(Stop{e})
 		}
 	case FailStep:
@@ -45,12 +73,15 @@ func (m *Machine) stepEvent(event Event) {
 	case CancelStep:
 		if m.isStep(e.Step) {
 			m.endStep(StepEnded{Failure: e.Why.Error(), Refusal: e.Why})
+		} else {
+			m.failStep(e.Step, e.Why.Error())
 		}
 	default:
 		panic(fmt.Sprintf("%T is not an event", event))
 	}
 }
 
+// isStep reports whether a step is the user's that is under way.
 func (m *Machine) isStep(id uint64) bool { return m.step != nil && m.step.id == id }
 
 func (m *Machine) beginStep(e BeginStep) {
@@ -58,108 +89,144 @@ func (m *Machine) beginStep(e BeginStep) {
 	switch {
 	case m.step != nil:
 		conflict("a step is under way; wait for it, or end it with `lull pause`")
-	case !m.stopped || !m.isHeld():
+	case !m.isHeld():
 		conflict("the fleet is running; wait for a hit with `lull wait`, then step")
 	case m.current == nil:
 		conflict("the fleet was paused by hand, so there is no request to step; set a breakpoint and continue")
-	case len(m.holds) > 1 || !m.current.isShown() || m.current.Owner != e.User && !e.Admin:
+	case len(m.holds) > 1 || m.current.Owner != e.User && !e.Admin:
 		m.refuseHeld(e.User)
 	default:
 		m.emit(Audit{e.User, string(e.Course.Kind), "from hit " + m.current.ID})
 		if h := m.holds[0]; h.User == e.User && e.Session != "" && h.expiryOf(e.Session).IsZero() { // the stop is this client's too
 			m.holds[0] = h.with(claim{session: e.Session, reason: h.reason(), expires: h.expires()})
 		}
-		m.startStep(e.Holder, e.Course, hostapi.StepLimit)
+		m.step = m.startStep(m.current, e.Course, hostapi.StepLimit)
+		m.step.by, m.step.held = e.Holder, m.holds[0]
 	}
 }
 
-func (m *Machine) startStep(by Holder, course hostapi.Course, limit time.Duration) {
-	m.steps++
+func (m *Machine) startStep(from *Hit, course hostapi.Course, limit time.Duration) *step {
+	for _, other := range m.allSteps() {
+		course.Beside = append(course.Beside, other.id)
+	}
+	m.steps = token.NextStep(m.steps, course.Beside)
 	m.moves++
-	m.step = &step{id: m.steps, by: by, from: m.current, limit: limit, deadline: m.now.Add(limit), held: m.holds[0]}
-	course.Step = m.steps
-	m.emit(StepBegun{course, m.current})
+	m.version++
+	course.Step, course.IsRecorded = m.steps, !from.isShown()
+	m.emit(StepBegun{course, from})
+	return &step{id: m.steps, from: from, limit: limit, time: allowance{end: m.now.Add(limit)}}
 }
 
-// runForStep ends the pause for a step that needs that, once it may.
-func (m *Machine) runForStep() {
-	switch s := m.step; {
-	case s == nil || !s.needsFleet || s.running:
-	case len(m.holds) > 1:
-		m.failStep(s.id, "someone else took a hold of the fleet")
-	case m.Copying():
-	case s.by.records() && slices.ContainsFunc(m.queue, (*Hit).isShown):
-		m.failStep(s.id, "another hit was waiting to be shown")
-	default:
-		if s.running = true; s.by.records() {
-			s.limit, s.deadline = recordedStepLimit, m.now.Add(recordedStepLimit)
-		}
-		m.emit(Resume{m.pause, pacer.Step})
-		m.letGo("the fleet ran for a step of "+s.from.Owner+"'s", true)
-		m.clear()
+// awaitFleet notes that a step, unless it is nil, cannot finish in its pause.
+func (m *Machine) awaitFleet(s *step) {
+	if !s.runsAlone() {
+		return
 	}
+	s.needsFleet = true
+	m.version++
+	if s != m.step {
+		s.limit, s.time = recordedStepLimit, allowance{end: m.now.Add(recordedStepLimit)}
+	}
+}
+
+// runForStep ends a user's pause for her step, if that needs the fleet and nothing else needs the pause.
+func (m *Machine) runForStep() {
+	if s := m.step; s != nil && s.needsFleet && !s.running && !m.jobsKeepPause() {
+		s.running = true
+		m.letGo("the fleet ran for a step of "+s.from.Owner+"'s", true)
+		m.resume()
+	}
+}
+
+// resume ends the pause.
+func (m *Machine) resume() {
+	m.emit(Resume{m.pause, m.pace()})
+	for _, s := range m.allSteps() {
+		if s != m.step { // the clock starts slowly again, so the time that it has had was of little use
+			s.time = allowance{end: m.now.Add(recordedStepLimit)}
+		}
+	}
+	m.clear()
+}
+
+func (m *Machine) pace() pacer.Pace {
+	if len(m.allSteps()) > 0 {
+		return pacer.Step
+	}
+	return pacer.Normal
 }
 
 // giveUpStep leaves a user with the fleet stopped, if that is asked for. Nobody would look at a record's.
 func (m *Machine) giveUpStep(e FailStep) {
-	if e.Stop && m.isStep(e.Step) && m.step.running && !m.step.by.records() {
+	if e.Stop && m.isStep(e.Step) && m.step.running {
 		m.emit(Stop{e})
 	} else {
 		m.failStep(e.Step, e.Why)
 	}
 }
 
-func (m *Machine) expireStep() {
-	if s := m.step; s != nil && !m.now.Before(s.deadline) {
-		m.giveUpStep(FailStep{Step: s.id, Why: fmt.Sprintf("its goroutine was still waiting after %v", s.limit), Stop: true})
+func (m *Machine) expireSteps() {
+	for _, s := range m.allSteps() {
+		if m.hasPassed(s.time.due()) {
+			m.giveUpStep(FailStep{Step: s.id, Why: fmt.Sprintf("its goroutine was still waiting after %v", s.limit), Stop: true})
+		}
 	}
 }
 
-func (m *Machine) arrive(hit *Hit) {
-	s := m.step
+func (m *Machine) arrive(e Arrive) {
+	s, hit := m.findStep(e.Step), e.Hit
+	if s == nil { // it has ended with its pause, and this is another
+		return
+	}
 	hit.Breakpoint, hit.Owner, hit.Holder = s.from.Breakpoint, s.from.Owner, s.from.Holder
-	m.rulings[hit.ID] = m.pause
+	hit.RanAlone = s.runsAlone() && s.from.moves+1 == m.moves
+	hit.moves, m.rulings[hit.ID] = m.moves, m.pause
+	if j := m.recordOf(s.id); j != nil {
+		m.parkRecord(j, hit)
+		return
+	}
 	m.dequeue(hit.overtakes)
 	m.show(hit, s.held.claims)
 	m.endStep(StepEnded{Pause: m.pause})
 }
 
-// overtakes reports whether h is the end of a step that has taken in another hit. A record's takes in none, since nobody sees it.
+// overtakes reports whether h is the end of a step that has taken in another hit.
 func (h *Hit) overtakes(other *Hit) bool {
-	return h.isShown() && h.Kind == api.HitStep && h.At.Incarnation == other.At.Incarnation && h.Goroutine == other.Goroutine
+	return h != nil && h.Kind == api.HitStep && h.At.Incarnation == other.At.Incarnation && h.Goroutine == other.Goroutine
 }
 
 // failStep leaves a pause that is still held as if it had been taken by hand.
 func (m *Machine) failStep(id uint64, why string) {
+	if j := m.recordOf(id); j != nil {
+		m.failRecordedStep(j, why)
+	}
 	if !m.isStep(id) {
 		return
 	}
-	if m.step.running && !m.step.by.records() {
+	if m.step.running {
 		why += "; the fleet is running"
 	}
-	if m.current = nil; !m.step.by.records() {
-		m.notice = "a step did not finish: " + why
-	}
+	m.current, m.notice = nil, "a step did not finish: "+why
 	m.stop++
 	m.version++
 	m.endStep(StepEnded{Failure: why})
 }
 
-// endOvertakenStep ends a step that another command, or a lapse, has overtaken.
+// endOvertakenStep ends a user's step that another command, or a lapse, has overtaken.
 func (m *Machine) endOvertakenStep() {
 	switch s := m.step; {
 	case s == nil:
 	case s.running && len(m.holds) > 0:
 		m.endStep(StepEnded{Failure: m.holds[0].User + " paused the fleet"})
 	case !s.running && m.current != s.from:
-		m.endStep(StepEnded{Failure: "its pause ended"})
+		m.endStep(StepEnded{Failure: errLostPause.Error()})
+	case s.needsFleet && len(m.holds) > 1:
+		m.failStep(s.id, "someone else took a hold of the fleet")
 	}
 }
 
 func (m *Machine) endStep(ended StepEnded) {
-	if ended.Step = m.step.id; ended.Failure != "" {
-		m.stepFailed(m.step.by, ended.Failure)
-	}
+	ended.Step = m.step.id
 	m.emit(ended)
 	m.step = nil
 	m.version++

@@ -57,10 +57,10 @@ func (s *stage) send(event Event) {
 
 // do runs one command. A user is NAME or NAME/SESSION, and "root" is an administrator. A hit
 // is its owner and a number, which is also its goroutine; its breakpoint is its owner's initial, from a.
-// A job is named by its first hit, and a record has two steps.
+// A job is named by its first hit, and a record has two steps. An arrival is of the latest step, unless a further number names one.
 func (s *stage) do(command string) {
 	s.effects = nil
-	words := append(strings.Fields(command), "", "")
+	words := append(strings.Fields(command), "", "", "")
 	var who Holder
 	who.User, who.Session, _ = strings.Cut(words[1], "/")
 	user := api.User{Name: who.User, Role: api.RoleDebug}
@@ -109,7 +109,8 @@ func (s *stage) do(command string) {
 	case "run":
 		s.send(RunForStep{s.steps})
 	case "arrive":
-		s.send(Arrive{s.steps, hit(api.HitStep)})
+		step, _ := strconv.ParseUint(words[3], 10, 64)
+		s.send(Arrive{cmp.Or(step, s.steps), hit(api.HitStep)})
 	case "fail":
 		s.send(FailStep{Step: s.steps, Why: "its process exited", Stop: true})
 	case "cancel":

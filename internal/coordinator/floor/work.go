@@ -2,6 +2,8 @@ package floor
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,9 +44,6 @@ type Step struct {
 	cancel context.CancelFunc
 	ended  StepEnded
 }
-
-// IsRecorded reports whether it is a record's, which nobody watches.
-func (s *Step) IsRecorded() bool { return !s.From.isShown() }
 
 // A Job is one that has begun.
 type Job struct {
@@ -87,15 +86,16 @@ func (f *Floor) work(effect Effect, outcome *Outcome) {
 	case StepBegun:
 		s := &Step{Course: e.Course, From: e.From}
 		s.Ctx, s.cancel = context.WithCancel(f.ctx)
-		f.step, outcome.Step = s, s
+		f.steps[s.Step], outcome.Step = s, s
 		go f.runStep(s)
 	case StepEnded:
+		s := f.steps[e.Step]
 		if e.Failure != "" {
-			f.failed[f.step] = true
+			f.failed[s] = true
 		}
-		f.step.ended = e
-		f.step.cancel()
-		f.step = nil
+		s.ended = e
+		s.cancel()
+		delete(f.steps, e.Step)
 	case JobBegun:
 		j := &Job{JobBegun: e, taker: f.crew.Taker(e), cancel: func() {}, idle: make(chan struct{}), done: make(chan struct{})}
 		close(j.idle)
@@ -123,7 +123,6 @@ func (f *Floor) work(effect Effect, outcome *Outcome) {
 	case LetGo:
 		f.crew.LetGo(e)
 	case JobEnded:
-		f.jobs[e.Job].kept.LetGo = e.GaveWay
 		f.endJob(f.jobs[e.Job], e.Err)
 	}
 }
@@ -142,7 +141,8 @@ func (f *Floor) AwaitStill(ctx context.Context) (state api.FleetState) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		state = f.machine.State()
-		return state.State != api.Paused || f.step == nil && len(f.failed) == 0
+		m := f.machine
+		return !m.stopped || len(m.holds) == 0 || m.step == nil && !m.recordRunsAlone() && len(f.failed) == 0
 	})
 	return state
 }
@@ -174,21 +174,37 @@ func (f *Floor) endJob(j *Job, err error) {
 	})
 }
 
-// Stepping returns the step that is under way, or nil.
-func (f *Floor) Stepping() *Step {
+// Steps returns those that are under way: at most one of a user's, and any number of records'.
+func (f *Floor) Steps() []*Step {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.step
+	return slices.Collect(maps.Values(f.steps))
 }
 
-// Running returns the step for which the fleet runs, or nil.
+// FindStep returns the step with a number, or nil if that is not under way.
+func (f *Floor) FindStep(id uint64) *Step {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.steps[id]
+}
+
+// Running returns the user's step for which the fleet runs, or nil.
 func (f *Floor) Running() *Step {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if s := f.machine.step; s == nil || !s.running {
-		return nil
+	if s := f.machine.step; s != nil && s.running {
+		return f.steps[s.id]
 	}
-	return f.step
+	return nil
+}
+
+// AwaitRecord waits while a record finishes a step that keeps a user's stop from being shown.
+func (f *Floor) AwaitRecord(ctx context.Context) {
+	_ = f.changed.Until(ctx, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return f.machine.isRecordsTurn() || !f.machine.recordRunsAlone()
+	})
 }
 
 // AwaitStep returns how a step ended. It interrupts the step if ctx ends first.

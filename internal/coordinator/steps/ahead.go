@@ -18,7 +18,7 @@ import (
 )
 
 // prepareNext starts on what a user will want after a step. If that ran its process alone, the callers are as they were.
-func (c *Service) prepareNext(s *floor.Step, ranAlone bool) {
+func (c *Service) prepareNext(s *floor.Step) {
 	end, _ := c.Floor.Hits()
 	if end == nil || end.Kind != api.HitStep {
 		return
@@ -27,7 +27,7 @@ func (c *Service) prepareNext(s *floor.Step, ranAlone bool) {
 	if stop.Step != s.Step { // another of the user's clients has stepped since
 		return
 	}
-	if ranAlone {
+	if end.RanAlone {
 		stop.KeepCallersOf(s.From.Reading.(*stacks.Stop))
 	}
 	go func() {
@@ -57,7 +57,7 @@ type firstLegs struct {
 // PlanAhead plans some kinds of step from a stop, while its user reads it. It does nothing unless that stop is on show.
 func (c *Service) PlanAhead(stop *stacks.Stop, kinds ...api.StepKind) {
 	shown, _ := c.Floor.Hits()
-	if shown == nil || shown.ID != stop.ID || c.Floor.Stepping() != nil {
+	if shown == nil || shown.ID != stop.ID || c.Floor.Standstill() == 0 {
 		return
 	}
 	byKind := map[api.StepKind]*firstLeg{}
@@ -95,7 +95,7 @@ func (f *firstLegs) take(hit string, kind api.StepKind) *firstLeg {
 
 // readyLeg returns the first of a step, or nil. The step's process may run as soon as it has that.
 func (c *Service) readyLeg(s *floor.Step) *hostapi.ReadyLeg {
-	if s.IsRecorded() { // its process may be frozen only once the step has begun
+	if s.IsRecorded { // its process may be frozen only once the step has begun
 		return nil
 	}
 	leg := c.ahead.take(s.From.ID, s.Kind)

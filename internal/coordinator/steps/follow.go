@@ -26,7 +26,7 @@ const (
 	// idleChecks find a request nowhere before it counts as ended. It may be between hosts, or in a pool's queue.
 	idleChecks = 5
 	// recordedStepTime is how much fleet time one recorded step may take, so a stall does not use it up.
-	// Nobody is there to interrupt such a step, and stops are off meanwhile.
+	// Nobody is there to interrupt such a step, and the clock is slow meanwhile.
 	recordedStepTime = 1200 * time.Millisecond
 )
 
@@ -130,11 +130,14 @@ func (c *Service) watchStep(s *floor.Step) {
 		}
 		var why string
 		outlook := c.outlookOf(s)
+		if c.Clock.Status().Paused { // for someone else; the hosts keep the step for as long as they are asked about it
+			continue
+		}
 		if idle++; outlook.Busy || !s.Follows() {
 			idle = 0
 		}
 		switch {
-		case s.IsRecorded() && fleetTime().Sub(began) >= recordedStepTime:
+		case s.IsRecorded && fleetTime().Sub(began) >= recordedStepTime:
 			why = fmt.Sprintf("its goroutine was still waiting after %v of fleet time", recordedStepTime)
 		case idle >= idleChecks:
 			why = "it lost its request on the way to " + destinationOf(s.Course) + ": either that request ended, or its work went on where a step " +

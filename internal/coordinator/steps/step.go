@@ -57,7 +57,6 @@ func (c *Service) Step(ctx context.Context, request api.StepRequest) (api.FleetS
 	}
 	who := access.CallerOf(ctx)
 	begin := floor.BeginStep{Holder: who.Holder(), Admin: who.Role.Includes(api.RoleAdmin), Course: course}
-	pause := c.Clock.Status().Pause
 	begun, err := c.Floor.Ask(begin, func() error { return c.Tickets.CheckRevoked(ctx) })
 	if err != nil {
 		return api.FleetState{}, err
@@ -80,7 +79,8 @@ func (c *Service) Step(ctx context.Context, request api.StepRequest) (api.FleetS
 	case !c.Floor.AwaitStop(ctx, ended.Pause):
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped after the step; see `lull status`")
 	}
-	c.prepareNext(begun.Step, ended.Pause == pause)
+	c.Floor.AwaitRecord(ctx)
+	c.prepareNext(begun.Step)
 	state := c.Floor.State()
 	if note := passedOver(); note != "" && state.Hit != nil {
 		hit := *state.Hit
@@ -96,7 +96,7 @@ func (c *Service) Run(s *floor.Step) {
 	c.Stacks.Fresh.Await(s.Ctx)
 	process := c.Hosts.Find(s.From.At.Incarnation)
 	s.Marking.Store(process.Incarnation, true)
-	begin := hostapi.BeginStepRequest{Course: s.Course, At: s.From.At, GivesWay: s.IsRecorded()} // or a record would take a stop's thread away, unseen
+	begin := hostapi.BeginStepRequest{Course: s.Course, At: s.From.At}
 	begin.Ready = c.readyLeg(s)
 	reply, link, err := askAcrossRestart(c.Hosts, s, hostapi.BeginStep, process, begin)
 	c.depend(s, link)
@@ -107,10 +107,13 @@ func (c *Service) Run(s *floor.Step) {
 		c.Floor.Tell(floor.CancelStep{Step: s.Step, Why: err})
 	case reply.NeedsFleet:
 		var warning sync.WaitGroup
-		warning.Go(func() { c.warnOfStep(s, warningPatience) })
+		if !s.IsRecorded {
+			warning.Go(func() { c.warnOfStep(s, warningPatience) })
+		}
 		c.follow(s, reply.Followed)
 		warning.Wait()
 		c.Stacks.Fresh.Await(s.Ctx)
+		c.Stacks.ForgetQueuedStacks()
 		c.Floor.Tell(floor.RunForStep{Step: s.Step})
 		c.watchStep(s)
 	}
@@ -190,24 +193,32 @@ func (c *Service) ReportStep(ctx context.Context, report hostapi.StepReport) (ru
 	if err != nil {
 		return ruling, err
 	}
-	switch s := c.Floor.Stepping(); {
+	switch s := c.Floor.FindStep(report.Step); {
 	case report.Arrived != nil:
 		ruling.Pause = c.arrive(s, report.Step, *report.Arrived)
-	case s == nil:
 	case !report.Entered.Caller.IsZero():
-		if _, marking := s.Marking.Load(uint64(report.Entered.Caller.Incarnation)); marking && token.MarkOf(s.Step).IsIn(report.Entered) {
-			c.depend(s, link)
-			s.Marking.Store(report.In, true)
-			s.Entered.Store(report.Entered.Caller, report.Entered.Via)
-			ruling.Course = s.Course
-		}
-	case report.Step != s.Step:
+		ruling.Course = c.enter(link, report)
+	case s == nil:
 	case report.Failed != "":
 		c.Floor.Tell(floor.FailStep{Step: s.Step, Why: report.Failed, Stop: true})
 	case c.returnToCaller(ctx, s, report.Leaving):
 		ruling.StepID = s.StepID
 	}
 	return ruling, nil
+}
+
+// enter returns the course of the step that has marked a call, if that is under way.
+func (c *Service) enter(link *hosts.Link, report hostapi.StepReport) hostapi.Course {
+	for _, s := range c.Floor.Steps() {
+		_, marking := s.Marking.Load(uint64(report.Entered.Caller.Incarnation))
+		if marking && token.MarkOf(s.Step).IsIn(report.Entered) {
+			c.depend(s, link)
+			s.Marking.Store(report.In, true)
+			s.Entered.Store(report.Entered.Caller, report.Entered.Via)
+			return s.Course
+		}
+	}
+	return hostapi.Course{}
 }
 
 // arrive shows the end of a step, and returns its pause, or 0 if nobody waits for it.

@@ -68,18 +68,17 @@ var errRestarted = errors.New("the coordinator restarted")
 
 func (c *Service) awaitOutcome(ctx context.Context, hit string) (hostapi.Taken, error) {
 	failure := errRestarted
-	var outcome api.Hit
 	if job := c.Floor.JobOf(hit); job != nil {
-		outcome, failure = job.Await(ctx)
+		_, failure = job.Await(ctx)
 	}
 	c.Snapshots.TakeArrivals(c.Blobs.Arrivals()) // the last leader may have stored it
 	if kept := c.Snapshots.Find(hit); kept != nil {
-		return hostapi.Taken{Kept: true, Note: kept.Moments[0].Hit.Note, LetGo: outcome.LetGo}, nil
+		return hostapi.Taken{Kept: true, Note: kept.Moments[0].Hit.Note}, nil
 	}
 	if failure == nil { // it has been discarded since
 		return hostapi.Taken{Kept: true}, nil
 	}
-	return hostapi.Taken{Note: "no snapshot was kept: " + failure.Error(), LetGo: outcome.LetGo || isFault(failure)}, ctx.Err()
+	return hostapi.Taken{Note: "no snapshot was kept: " + failure.Error(), LetGo: isFault(failure)}, ctx.Err()
 }
 
 // isFault reports whether a snapshot was lost with a daemon, a host or a pause. The next one may then do better, as it would not on a full disk.

@@ -25,7 +25,7 @@ type LullCore struct {
 	// Serves is set once the process has accepted a connection or a call, or has read from a
 	// peer outside any call. From then on, a goroutine with no known request may still be working for one.
 	Serves uint64
-	// Step is the mark of the step that is under way here, or zero. No other mark means anything.
+	// Step is the mark of a step that is under way here, or zero if there is none.
 	Step uint64
 	// Awaiting counts the entries of Awaited.
 	Awaiting uint64
@@ -36,7 +36,7 @@ type LullCore struct {
 	AllGs     any
 	AllGCount *uintptr
 
-	// Awaited has calls of the step's request that were made before it began. They count as marked when they come in.
+	// Awaited has calls of that step's request that were made before it began. They count as marked when they come in.
 	Awaited *[LullMaxAwaited]LullLink
 
 	// TagKey is written by the agent. While it is zero, calls carry no tag.
@@ -60,7 +60,12 @@ type LullCore struct {
 	Gate LullGate
 	// HoldUntil is written by the agent. A reply that is held may wait until this time of the monotonic clock, if that is longer than usual.
 	HoldUntil uint64
+	// Steps has the marks of all those steps, by their low bytes. No other mark means anything.
+	Steps *LullSteps
 }
+
+// LullSteps is a table of marks.
+type LullSteps [256]uint64
 
 // A LullMarkedCall lets a step name the servers that it could not enter.
 type LullMarkedCall struct {

@@ -17,7 +17,7 @@ var layouts = map[int]string{
 	6: "813434f6b727b54f",
 	7: "716a5099dddad206",
 	8: "ffe3f31d6ca0c1c0",
-	9: "615309c4e53e82aa",
+	9: "76016414d809f67f",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {

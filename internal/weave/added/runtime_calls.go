@@ -54,8 +54,8 @@ func lullClaim(gp *g, named *LullInbound) (in *LullInbound, proven bool) {
 
 // lullStepOf returns what gp's call for a request carries of a step's mark, or zero.
 func lullStepOf(gp *g, in *LullInbound, proven bool) uint8 {
-	if mark := lullCore.Step; mark != 0 && lullIsMarked(gp, in, proven, mark) {
-		return uint8(mark)
+	if lullCore.Step != 0 {
+		return lullMarkOf(gp, in, proven)
 	}
 	return 0
 }
@@ -70,15 +70,21 @@ func LullDescribe(parent, server string) {
 	}
 	if c.Step != 0 {
 		entry := &lullMarked[atomic.Xadd64(&lullCore.Marks, 1)%LullMaxMarked]
-		*entry = LullMarkedCall{ID: c.ID, Step: lullCore.Step}
+		*entry = LullMarkedCall{ID: c.ID, Step: lullSteps[c.Step]}
 		copy(entry.To[:], server)
 	}
 }
 
-// lullIsMarked reports whether a step follows gp's call for a request.
-func lullIsMarked(gp *g, in *LullInbound, proven bool, mark uint64) bool {
+// lullMarkOf is lullStepOf while some step is under way.
+func lullMarkOf(gp *g, in *LullInbound, proven bool) uint8 {
 	own := gp.lull.Record.Step
-	return own == mark|LullHeirs || own == mark && in == gp.lull.Serving || proven && in.Token.Followed == uint16(mark)
+	if mark := lullSteps[uint8(own)]; mark != 0 && (own == mark|LullHeirs || own == mark && in == gp.lull.Serving) {
+		return uint8(mark)
+	}
+	if proven && in.Token.Followed == uint16(lullSteps[uint8(in.Token.Followed)]) {
+		return uint8(in.Token.Followed)
+	}
+	return 0
 }
 
 // LullCurrent returns the call that this goroutine is inside.

@@ -23,12 +23,14 @@ var lullCore = struct {
 	AllGCount:    &allglen,
 	Awaited:      &lullAwaited,
 	Marked:       &lullMarked,
+	Steps:        &lullSteps,
 	Gate:         LullGate{Keys: &lullGated},
 }}
 
 var (
 	lullAwaited [LullMaxAwaited]LullLink
 	lullMarked  [LullMaxMarked]LullMarkedCall
+	lullSteps   LullSteps
 )
 
 // LullActive reports whether the process runs under lull.
