@@ -37,6 +37,7 @@ type attempt struct {
 	armed, listed, read time.Duration
 	printing            time.Duration // by itself
 	flaw                error         // why it is not whole
+	resent              []string      // why, each time that its request was sent again
 	steps, order        int           // that it is to have
 }
 
@@ -70,15 +71,10 @@ func (e engineer) try(ctx context.Context, a *attempt) error {
 	}
 	a.armed = time.Since(began)
 	a.order = firstOrder + breakpoint.ID
-	go e.fleet.SendFreight(context.WithoutCancel(ctx), e.name, a.order) //nolint:errcheck // one that fails before its breakpoint shows as a missing hit
-	var list api.HitList
-	for len(list.Hits) == 0 {
-		list, err = insist(ctx, api.GetHits, e.lull, api.HitsRequest{Breakpoint: breakpoint.ID, Mine: true, Wait: true})
-		if err != nil {
-			return fmt.Errorf("no hit was listed: %w", err)
-		}
+	hit, err := e.sendUntilHit(ctx, a, breakpoint.ID)
+	if err != nil {
+		return fmt.Errorf("no hit was listed: %w", err)
 	}
-	hit := list.Hits[0]
 	a.hit, a.listed = hit.ID, time.Since(began)
 	stack, err := insist(ctx, api.GetStack, e.lull, api.StackRequest{Hit: hit.ID, Detail: api.Detail{Locals: true}})
 	if err != nil {
@@ -98,6 +94,46 @@ func (e engineer) try(ctx context.Context, a *attempt) error {
 		err = a.checkSteps(ctx, e.lull)
 	}
 	return errors.Join(err, stage.CheckFreightStack(stack.Frames))
+}
+
+// sendUntilHit sends the request again if it fails before its breakpoint, or if its hit leaves that for the next pass.
+func (e engineer) sendUntilHit(ctx context.Context, a *attempt, breakpoint int) (api.Hit, error) {
+	const mostResends = 5
+	request := api.HitsRequest{Breakpoint: breakpoint, Mine: true, Wait: true}
+	for {
+		answered := make(chan struct{}, 1)
+		go func() {
+			_ = e.fleet.SendFreight(context.WithoutCancel(ctx), e.name, a.order) // one that fails before its breakpoint shows as a missing hit
+			answered <- struct{}{}
+		}()
+		list, err := e.awaitHits(ctx, request, answered)
+		if err != nil {
+			return api.Hit{}, err
+		}
+		why := "its request did not reach the breakpoint"
+		for _, hit := range list.Hits {
+			if !hit.LetGo || len(a.resent) >= mostResends {
+				return hit, nil
+			}
+			why = hit.Note
+		}
+		request.After, a.resent = list.Next, append(a.resent, why)
+		time.Sleep(time.Duration(len(a.resent)) * time.Second)
+	}
+}
+
+// awaitHits gives up if none has come a while after the request was answered, and no snapshot is on its way.
+func (e engineer) awaitHits(ctx context.Context, request api.HitsRequest, answered <-chan struct{}) (api.HitList, error) {
+	for isOver := false; ; {
+		list, err := insist(ctx, api.GetHits, e.lull, request)
+		if err != nil || len(list.Hits) > 0 || isOver {
+			return list, err
+		}
+		if len(answered) > 0 {
+			status, err := insist(ctx, api.GetStatus, e.lull, api.None{})
+			isOver = err == nil && !slices.ContainsFunc(status.Jobs, func(j api.Job) bool { return j.Owner == e.name })
+		}
+	}
 }
 
 func (a *attempt) checkOrder(ctx context.Context, lull *rpc.Client) error {

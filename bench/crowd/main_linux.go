@@ -99,5 +99,5 @@ func (o options) run(ctx context.Context, fleet *stage.Stage) error {
 	if !verdict.Clean {
 		return stage.ErrNoticed
 	}
-	return nil
+	return r.trouble
 }

@@ -23,6 +23,7 @@ type result struct {
 	lost            float64    // seconds of the fleet's time
 	costs           []api.Cost // in the last minute
 	watched, unread int        // hits of the captures and logpoints, and those of them that a limit left unread
+	trouble         error      // of the benchmark itself, which makes some figures untrue
 	usage
 }
 
@@ -57,7 +58,8 @@ func (o options) measure(ctx context.Context, fleet *stage.Stage) (*result, erro
 	r.ended, r.lost = fleettest.Now(), after.Clock.LagSeconds-before.Clock.LagSeconds
 	r.costs = after.Costs
 	stopWatching()
-	return r, errors.Join(errFault, err, r.clearWatchers(ctx, fleet, watchers), r.readAgain(ctx, fleet))
+	r.trouble = errors.Join(errFault, err, r.clearWatchers(ctx, fleet, watchers), r.readAgain(ctx, fleet))
+	return r, nil
 }
 
 // stepsOf says how many steps an attempt records.

@@ -16,6 +16,9 @@ import (
 func (r *result) print(out io.Writer, verdict *fleettest.Verdict) {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer w.Flush()
+	if r.trouble != nil {
+		fmt.Fprintf(w, "THE RUN IS FLAWED\t%v\n", r.trouble)
+	}
 	r.printAttempts(w, "", slices.DeleteFunc(slices.Clone(r.attempts), func(a attempt) bool { return a.steps > 0 }))
 	r.printAttempts(w, "records: ", slices.DeleteFunc(slices.Clone(r.attempts), func(a attempt) bool { return a.steps == 0 }))
 	if r.watched > 0 {
@@ -50,12 +53,15 @@ func (r *result) printAttempts(w io.Writer, prefix string, attempts []attempt) {
 	if len(attempts) == 0 {
 		return
 	}
-	flaws := map[string]int{}
+	flaws, resent := map[string]int{}, map[string]int{}
 	var whole int
 	var bytes int64
 	for _, a := range attempts {
 		stored, isStored := r.stored[a.hit]
 		bytes += stored.Bytes
+		for _, why := range a.resent {
+			resent[why]++
+		}
 		switch {
 		case a.flaw != nil:
 			flaws[a.flaw.Error()]++
@@ -68,6 +74,9 @@ func (r *result) printAttempts(w io.Writer, prefix string, attempts []attempt) {
 	fmt.Fprintf(w, "%swhole and stored\t%d of %d\n", prefix, whole, len(attempts))
 	for _, flaw := range slices.Sorted(maps.Keys(flaws)) {
 		fmt.Fprintf(w, "  not whole\t%d: %.200s\n", flaws[flaw], flaw)
+	}
+	for _, why := range slices.Sorted(maps.Keys(resent)) {
+		fmt.Fprintf(w, "  sent again\t%d: %.200s\n", resent[why], why)
 	}
 	spread := func(name string, of func(attempt) time.Duration) {
 		var values []float64
