@@ -22,8 +22,8 @@ var (
 	GetChunkList = rpc.NewMethod[string, ChunkList]("agent/chunk-list")
 	// LookAhead, from a reader, returns what the stack in that copy is likely to need. Read gives the rest.
 	LookAhead = rpc.NewMethod[string, View]("agent/look-ahead")
-	// GetChunks, from a reader, reads a part of that copy, to be stored.
-	GetChunks = rpc.NewMethod[ChunksRequest, []byte]("agent/chunks")
+	// GetChunks, from a reader, gives some chunks of that copy, shrunk, to be stored.
+	GetChunks = rpc.NewMethod[ChunksRequest, [][]byte]("agent/chunks")
 	// RenewDump and DropDump, from the coordinator, keep that copy for another DumpLife, and free it.
 	RenewDump = rpc.NewMethod[string, api.None]("agent/renew-dump")
 	DropDump  = rpc.NewMethod[string, api.None]("agent/drop-dump")
@@ -98,6 +98,8 @@ type DumpRequest struct {
 	TakeAnyRoom bool          `json:"take_any_room,omitempty"`
 	// IsGlanced says that the copy is to be made from the glance with its name.
 	IsGlanced bool `json:"is_glanced,omitempty"`
+	// MayPreview lets the host make no copy yet, if readers can read the glance's fork instead.
+	MayPreview bool `json:"may_preview,omitempty"`
 	// ReadSoon says that the copy may be read before it is stored.
 	ReadSoon bool `json:"read_soon,omitempty"`
 }
@@ -106,6 +108,8 @@ type DumpRequest struct {
 type Dumped struct {
 	// NoRoom says that there is no copy, because others fill the buffer.
 	NoRoom bool `json:"no_room,omitempty"`
+	// IsPreview says that there is none yet, so another Dump must follow. Readers can use the name as if there were.
+	IsPreview bool `json:"is_preview,omitempty"`
 	// Unchanged says that there is none, because the process has not run since the dump that it follows.
 	Unchanged bool `json:"unchanged,omitempty"`
 

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,8 +23,8 @@ import (
 
 func (r *reader) compress(ctx context.Context, about readerapi.About[hostapi.ChunksRequest]) (blocks [][]byte, _ error) {
 	agent, _ := r.agents.get(about.Subject.Agent)
-	data, err := call(ctx, agent, hostapi.GetChunks, about.Request)
-	for chunk := range slices.Chunk(data, snapshot.ChunkSize) {
+	chunks, err := call(ctx, agent, hostapi.GetChunks, about.Request)
+	for _, chunk := range chunks {
 		blocks = append(blocks, snapshot.Compress(chunk))
 	}
 	return blocks, err

@@ -32,6 +32,9 @@ type Dump struct {
 	// Lacks says why it does not have all that the process has written.
 	Lacks string `json:"lacks,omitempty"`
 
+	// IsShrunk says that each chunk went through Shrink before Compress. Files of format 1 have none that did.
+	IsShrunk bool `json:"is_shrunk,omitempty"`
+
 	// These are set as it is stored.
 	Chunks []Block `json:"chunks"`
 	Base   Block   `json:"base"` // the process's Dump at an earlier step

@@ -162,7 +162,7 @@ func unpack(file io.ReaderAt, at Block, most int, value any) (weight int, _ erro
 }
 
 // A file ends with its manifest, the size of that, and this mark, which has the format's number.
-const mark = "lull snapshot 1\n"
+const mark, firstMark = "lull snapshot 2\n", "lull snapshot 1\n"
 
 // Ending returns the last bytes of a file.
 func (m *Manifest) Ending() []byte {
@@ -174,7 +174,7 @@ func (m *Manifest) Ending() []byte {
 func ReadManifest(file io.ReaderAt, size int64) (*Manifest, error) {
 	var tail [4 + len(mark)]byte
 	end := size - int64(len(tail))
-	if _, err := file.ReadAt(tail[:], end); err != nil || string(tail[4:]) != mark {
+	if _, err := file.ReadAt(tail[:], end); err != nil || string(tail[4:]) != mark && string(tail[4:]) != firstMark {
 		return nil, fmt.Errorf("%w, or is of a newer lull", ErrDamaged)
 	}
 	m, length := new(Manifest), int64(binary.LittleEndian.Uint32(tail[:]))

@@ -197,7 +197,11 @@ func (p *Process) readRun(buf []byte, addr uint64) (_ int, err error) {
 	r, found := Find(d.copied, addr)
 	switch {
 	case found && p.unstored != nil:
-		return p.unstored.ReadAt(buf[:min(uint64(len(buf)), r.End()-addr)], int64(addr))
+		n, err := p.unstored.ReadAt(buf[:min(uint64(len(buf)), r.End()-addr)], int64(addr))
+		if errors.Is(err, target.ErrUnmapped) { // its host has left out the garbage since it described the dump
+			err = errLeftOut
+		}
+		return n, err
 	case found:
 	case has(d.Zero):
 		return copy(buf, zeroPage[addr%PageSize:]), nil
@@ -212,7 +216,7 @@ func (p *Process) readRun(buf []byte, addr uint64) (_ int, err error) {
 	}
 	at := d.Chunks[offset/ChunkSize]
 	chunk, err := Cached(p.file, at, func() ([]byte, int, error) {
-		data, err := expand(p.file, at, ChunkSize)
+		data, err := p.file.chunk(at, d.IsShrunk)
 		return data, cap(data), err
 	})
 	start := offset % ChunkSize

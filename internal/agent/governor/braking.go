@@ -77,6 +77,13 @@ func (g *Governor) Causes() []hostapi.BrakeCause {
 	return g.brake.Causes()
 }
 
+// Load returns the host's latest.
+func (g *Governor) Load() brake.Load {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.brake.Load()
+}
+
 // StaysFull reports whether the host has been full for more than a burst.
 func (g *Governor) StaysFull() bool {
 	g.mu.Lock()

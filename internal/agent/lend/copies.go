@@ -41,8 +41,7 @@ type Copies struct {
 	glances  glances
 	forks    forkRoom
 	fitness  fitnesses
-	sending  pace
-	copying  sync.Mutex // held while a fork is read, which leaves the other cores to the services
+	storing  pace
 
 	mu    sync.Mutex
 	bases map[baseKey]*base
@@ -133,7 +132,7 @@ func (a *Copies) threadOf(m *members.Member, start hostapi.Start) (*target.Threa
 func (a *Copies) Dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
 	a.leases.serve(request.Taker)
 	if request.IsGlanced {
-		return a.dumpGlanced(request)
+		return a.dumpGlanced(ctx, request)
 	}
 	var hit *target.Thread
 	moment, err := members.Read(a.Members, request.Incarnation, func(m *members.Member) (uint64, error) {
@@ -215,9 +214,13 @@ func optionsOf(request hostapi.DumpRequest) dump.Options {
 // complete gives a copy, unless that is nil, what it has besides memory.
 func (a *Copies) complete(c *dump.Copy, rest snapshot.Dump) {
 	if c != nil {
-		c.Identity, c.Parked, c.Threads, c.Detours = rest.Identity, rest.Parked, rest.Threads, rest.Detours
-		a.governor.Excuse(time.Duration(c.Size()) * copyingCost)
+		addRest(&c.Dump, rest)
+		a.charge(time.Duration(c.Size()) * copyingCost)
 	}
+}
+
+func addRest(d *snapshot.Dump, rest snapshot.Dump) {
+	d.Identity, d.Parked, d.Threads, d.Detours = rest.Identity, rest.Parked, rest.Threads, rest.Detours
 }
 
 func (a *Copies) baseOf(key baseKey) *base {

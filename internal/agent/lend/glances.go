@@ -3,15 +3,17 @@ package lend
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/base/proc"
-	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/freeze"
@@ -50,8 +52,9 @@ type glimpse struct {
 // A namedGlimpse waits for the coordinator to have it copied.
 type namedGlimpse struct {
 	*glimpse
-	hit    *target.Thread
-	expiry *time.Timer
+	hit     *target.Thread
+	expiry  *time.Timer
+	preview atomic.Pointer[preview]
 }
 
 // glances keeps the glimpses of running members. Its zero value is ready.
@@ -113,7 +116,7 @@ func (t *glances) name(name string, g *glimpse, hit *target.Thread) {
 	t.drop(name)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.byName[name] = &namedGlimpse{g, hit, time.AfterFunc(hostapi.DumpLife, func() { t.drop(name) })}
+	t.byName[name] = &namedGlimpse{glimpse: g, hit: hit, expiry: time.AfterFunc(hostapi.DumpLife, func() { t.drop(name) })}
 }
 
 // use returns the glimpse with a name, which then stays for another DumpLife, or nil. Release must follow.
@@ -193,35 +196,90 @@ func (a *Copies) Glance(_ context.Context, request hostapi.DumpRequest) (hostapi
 		if err != nil {
 			return reply, err
 		}
-		g := a.glanceAt(m, request)
-		if err = g.err; err == nil && hit != nil && !m.Traps.IsParked(hit.Hit) {
-			err = trap.ErrNotParked
-		}
+		seen, err := a.sight(m, request, hit, request.Hit != 0 || !request.Link.IsZero() || len(request.Goroutines) > 0)
 		if err != nil {
-			a.glances.release(g)
 			return reply, err
 		}
-		if hit == nil {
-			reply.Surveyed, err = surveyIn(m, g, request)
-			reply.Returned = errors.Is(err, token.ErrReturned)
+		if seen.lacksRegisters {
+			seen = a.sightAgain(seen, request, hit)
 		}
-		a.glances.name(request.Name, g, hit)
-		return reply, nil
+		a.glances.name(request.Name, seen.glimpse, hit)
+		return seen.reply, nil
 	})
 }
 
+// A sight is a request in a glimpse, which must be released.
+type sight struct {
+	*glimpse
+	reply          hostapi.Glanced
+	lacksRegisters bool // one of its goroutines was running, on a thread that was spared
+}
+
+// sight stops no running thread if it is to spare those. A request's goroutines are nearly always waiting, so their stacks need no registers.
+func (a *Copies) sight(m *members.Member, request hostapi.DumpRequest, hit *target.Thread, sparesRunning bool) (sight, error) {
+	s := sight{glimpse: a.glanceAt(m, request, sparesRunning)}
+	err := s.err
+	if err == nil && hit != nil && !m.Traps.IsParked(hit.Hit) {
+		err = trap.ErrNotParked
+	}
+	if err != nil {
+		a.glances.release(s.glimpse)
+		return s, err
+	}
+	if hit != nil {
+		request.G = hit.Registers.G()
+	}
+	chain, records, err := chainIn(m, s.glimpse, request)
+	s.reply.Returned = errors.Is(err, token.ErrReturned)
+	if err != nil { // as in a plain build
+		return s, nil //nolint:nilerr // the glimpse is good all the same
+	}
+	related, goroutines := relatedTo(records, chain), slices.Clone(request.Goroutines)
+	addToSurvey(&s.reply.Surveyed, chain, related)
+	for _, activity := range related {
+		goroutines = append(goroutines, activity.Goroutine.Addr)
+	}
+	for _, goroutine := range chain.Goroutines {
+		goroutines = append(goroutines, goroutine.Addr)
+	}
+	s.lacksRegisters = sparesRunning && slices.ContainsFunc(goroutines, s.runsUnseen)
+	return s, nil
+}
+
+// sightAgain trades a sight for one with the registers of running threads, unless the request has gone on.
+func (a *Copies) sightAgain(first sight, request hostapi.DumpRequest, hit *target.Thread) sight {
+	second, err := a.sight(first.member, request, hit, false)
+	if err != nil {
+		return first
+	}
+	if second.reply.Returned {
+		first, second = second, first
+	}
+	a.glances.release(first.glimpse)
+	return second
+}
+
+// runsUnseen reports whether a goroutine was on a core, with registers that the glimpse does not have.
+func (g *glimpse) runsUnseen(goroutine uint64) bool {
+	var status [4]byte
+	_, err := g.ReadAt(status[:], int64(goroutine+g.source.Runtime.G.Status))
+	return err == nil && binary.LittleEndian.Uint32(status[:])&^goruntime.StatusScanBit == goruntime.StatusRunning &&
+		!slices.ContainsFunc(g.rest.Parked, func(t target.Thread) bool { return t.Registers.G() == goroutine }) &&
+		!slices.ContainsFunc(g.rest.Threads, func(t target.Frozen) bool { return t.Registers.G() == goroutine })
+}
+
 // glanceAt returns a glimpse that must be released.
-func (a *Copies) glanceAt(m *members.Member, request hostapi.DumpRequest) *glimpse {
+func (a *Copies) glanceAt(m *members.Member, request hostapi.DumpRequest, sparesRunning bool) *glimpse {
 	whyUnforked := a.whyUnforked(m)
 	mayEnd := request.Hit != 0 && a.fitness.of(m, fitnessLife).isInit // as after log.Fatal
 	for attempt := 1; ; attempt++ {
 		needsRoots := whyUnforked != nil || mayEnd
-		g := a.glances.take(m, !needsRoots, func(g *glimpse) {
+		g := a.glances.take(m, sparesRunning && !needsRoots, func(g *glimpse) {
 			g.source, g.whyUnforked, g.free = sourceOf(m), whyUnforked, func() {}
 			if needsRoots {
 				g.source.Roots = func() []image.Range { return a.rootsOf(m, request, false) }
 			}
-			g.err = a.look(g)
+			g.err = a.look(g, sparesRunning)
 		})
 		if g.err == nil && !g.lacksPages || attempt == glanceAttempts {
 			return g
@@ -233,13 +291,13 @@ func (a *Copies) glanceAt(m *members.Member, request hostapi.DumpRequest) *glimp
 	}
 }
 
-func (a *Copies) look(g *glimpse) error {
+func (a *Copies) look(g *glimpse, sparesRunning bool) error {
 	local := g.member.Local
 	planned, err := dump.PlanGlance(g.source)
 	if err != nil {
 		return err
 	}
-	request := freeze.GlanceRequest{Pages: planned.Asked, Fork: g.whyUnforked == nil}
+	request := freeze.GlanceRequest{Pages: planned.Asked, Fork: g.whyUnforked == nil, SparesRunning: sparesRunning}
 	if request.Fork {
 		request.Unmapped, err = planned.SharedFiles()
 	}
@@ -260,52 +318,4 @@ func (a *Copies) look(g *glimpse) error {
 	g.rest.Parked = slices.DeleteFunc(g.rest.Parked, func(t target.Thread) bool { return !local.Traps.IsParked(t.Hit) })
 	g.moment = hostapi.Moment{Incarnation: g.member.Incarnation, Number: uint64(time.Now().UnixNano())}
 	return nil
-}
-
-// dumpGlanced is Dump for a process that has been glanced at. It may have ended since.
-func (a *Copies) dumpGlanced(request hostapi.DumpRequest) (hostapi.Dumped, error) {
-	g := a.glances.use(request.Name)
-	if g == nil {
-		return hostapi.Dumped{}, errGlanceGone
-	}
-	defer a.glances.release(g.glimpse)
-	if g.hit != nil {
-		request.G = g.hit.Registers.G()
-	}
-	c, err := a.leases.lendBest(request, g.moment, func() (*dump.Copy, error) {
-		if request.Wait == 0 {
-			a.copying.Lock()
-			defer a.copying.Unlock()
-		}
-		source := g.source
-		source.Roots = func() []image.Range { return rootsIn(g, request) }
-		c, err := a.buffer.CopyGlance(g.Glance, g.whyUnforked, source, optionsOf(request))
-		a.complete(c, g.rest)
-		return c, err
-	})
-	if err == nil {
-		a.glances.drop(request.Name)
-		c.Finish() // which gives most of its room back
-		look, view := hostapi.LookRequest{Start: request.Start, Follow: aheadSize}, hostapi.View{Hit: g.hit, Parked: g.rest.Parked}
-		a.leases.setAhead(request.Name, g.member.StacksAheadIn(c, look, view))
-	}
-	return a.dumped(request, c, g.hit, err)
-}
-
-var errGlanceGone = rpc.Errorf(rpc.Conflict, "its agent restarted, or gave up waiting")
-
-// rootsIn is rootsOf for a glimpse.
-func rootsIn(g *namedGlimpse, request hostapi.DumpRequest) []image.Range {
-	var stacks []uint64
-	var objects []image.Range
-	if g.hit != nil {
-		for _, word := range g.hit.Registers.General {
-			objects = append(objects, image.Range{Addr: word, Size: 1})
-		}
-	}
-	chain, _, _ := chainIn(g.member, g, request) // a plain build has none
-	for _, goroutine := range chain.Goroutines {
-		stacks = append(stacks, goroutine.Addr)
-	}
-	return rankRoots(g.member, g, request, chain, stacks, objects)
 }

@@ -87,7 +87,7 @@ func (t *leases) lend(name string, at hostapi.Moment, share bool, create func() 
 
 // isBehind reports whether several copies have waited far longer than one takes to leave.
 func (t *leases) isBehind() bool {
-	const several, long = 2, 500 * time.Millisecond
+	const several, long = 2, 20 * time.Second
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	waiting := 0

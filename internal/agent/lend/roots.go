@@ -109,12 +109,16 @@ func chainIn(m *members.Member, memory io.ReaderAt, request hostapi.DumpRequest)
 
 func surveyOf(records *token.Process, chains ...token.Chain) (found hostapi.Surveyed) {
 	for _, chain := range chains {
-		found.Callers = append(found.Callers, chain.Token.Caller, chain.Token.Above)
-		for _, activity := range relatedTo(records, chain) {
-			found.Calls = append(found.Calls, activity.Call)
-		}
+		addToSurvey(&found, chain, relatedTo(records, chain))
 	}
 	return found
+}
+
+func addToSurvey(found *hostapi.Surveyed, chain token.Chain, related []token.Activity) {
+	found.Callers = append(found.Callers, chain.Token.Caller, chain.Token.Above)
+	for _, activity := range related {
+		found.Calls = append(found.Calls, activity.Call)
+	}
 }
 
 func relatedTo(records *token.Process, chain token.Chain) []token.Activity {

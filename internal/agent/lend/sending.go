@@ -3,11 +3,9 @@ package lend
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/snapshot"
@@ -15,44 +13,10 @@ import (
 	"lull.example/lull/internal/target"
 )
 
-// A copy leaves its host while the services run. Nothing slows the clock for that, so a full host sends less instead.
-const (
-	// These are bytes a second. They take about a third of a core, and a twelfth of one.
-	roomyPace, fullPace = 256 << 20, 64 << 20
-	// These bound the agent's CPU time for each byte. Copying includes the search for garbage, and the sums.
-	copyingCost, sendingCost = 3 * time.Nanosecond, 4 * time.Nanosecond
-)
-
-// A pace spaces out what is sent. Its zero value is ready.
-type pace struct {
-	mu   sync.Mutex
-	next time.Time
-}
-
-// book returns how long some bytes must wait.
-func (p *pace) book(bytes, perSecond int) time.Duration {
-	const burst = 10 * time.Millisecond
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := time.Now()
-	wait := max(p.next.Sub(now), -burst)
-	p.next = now.Add(wait + time.Duration(bytes)*time.Second/time.Duration(perSecond))
-	return wait
-}
-
-// awaitPace does not wait in a pause, where the cores are idle and other copies may need the room.
-func (a *Copies) awaitPace(ctx context.Context, bytes int) {
-	if a.Pauses.Paused() {
-		return
-	}
-	perSecond := roomyPace
-	if a.governor.StaysFull() {
-		perSecond = fullPace
-	}
-	notify.Sleep(ctx, a.sending.book(bytes, perSecond))
-}
-
 func (a *Copies) GetDump(_ context.Context, name string) (snapshot.Dump, error) {
+	if p := a.glances.previewOf(name); p != nil {
+		return p.Dump, nil
+	}
 	c, _, err := a.leases.renew(name)
 	if err != nil {
 		return snapshot.Dump{}, err
@@ -69,6 +33,9 @@ func (a *Copies) GetChunkList(_ context.Context, name string) (hostapi.ChunkList
 }
 
 func (a *Copies) LookAhead(_ context.Context, name string) (hostapi.View, error) {
+	if p := a.glances.previewOf(name); p != nil {
+		return hostapi.View{Memory: p.ahead}, nil
+	}
 	_, ahead, err := a.leases.renew(name)
 	return hostapi.View{Memory: ahead}, err
 }
@@ -77,6 +44,12 @@ func (a *Copies) LookAhead(_ context.Context, name string) (hostapi.View, error)
 func (a *Copies) Read(ctx context.Context, request hostapi.ReadRequest) (target.Excerpt, error) {
 	if request.Copy == "" {
 		return a.Lender.Read(ctx, request)
+	}
+	if p := a.glances.previewOf(request.Copy); p != nil {
+		found, err := excerpt(p, request)
+		if p.Check() == nil { // or else the fork has been copied meanwhile, or is lost
+			return found, err
+		}
 	}
 	c, _, err := a.leases.renew(request.Copy)
 	if err != nil {
@@ -89,7 +62,7 @@ func (a *Copies) Read(ctx context.Context, request hostapi.ReadRequest) (target.
 	return found, err
 }
 
-func (a *Copies) GetChunks(ctx context.Context, request hostapi.ChunksRequest) ([]byte, error) {
+func (a *Copies) GetChunks(ctx context.Context, request hostapi.ChunksRequest) ([][]byte, error) {
 	c, _, err := a.leases.renew(request.Name)
 	if err != nil {
 		return nil, err
@@ -97,9 +70,7 @@ func (a *Copies) GetChunks(ctx context.Context, request hostapi.ChunksRequest) (
 	if len(request.Numbers) > hostapi.MaxChunks {
 		return nil, rpc.Errorf(rpc.Invalid, "a copy is read %d chunks at a time at most", hostapi.MaxChunks)
 	}
-	size := len(request.Numbers) * snapshot.ChunkSize
-	a.awaitPace(ctx, size)
-	a.governor.Excuse(time.Duration(size) * sendingCost)
+	a.awaitPace(ctx, time.Duration(len(request.Numbers)*snapshot.ChunkSize)*sendingCost)
 	data, found := c.Chunks(request.Numbers...)
 	if !found {
 		return nil, errCopyGone

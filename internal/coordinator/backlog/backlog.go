@@ -79,9 +79,9 @@ func (b *Backlog) Places() map[string]int {
 // sentAtOnce is how many copies a host sends at a time. The second keeps a far host's link busy between two.
 const sentAtOnce = 2
 
-// A Host has two lines: one of copies that need room in its buffer, and one of those that are there and wait to be sent.
+// A Host has three lines: of forks that wait to be copied, of copies that need room in its buffer at once, and of those that are there and wait to be sent.
 type Host struct {
-	Room, Sending Line
+	Copying, Room, Sending Line
 
 	backlog *Backlog
 	name    string
@@ -96,7 +96,7 @@ func (b *Backlog) Host(name string) *Host {
 	defer b.mu.Unlock()
 	h := b.hosts[name]
 	if h == nil {
-		h = &Host{backlog: b, name: name, Room: Line{backlog: b, turns: 1}, Sending: Line{backlog: b, turns: sentAtOnce}}
+		h = &Host{backlog: b, name: name, Copying: Line{backlog: b, turns: 1}, Room: Line{backlog: b, turns: 1}, Sending: Line{backlog: b, turns: sentAtOnce}}
 		if b.hosts == nil {
 			b.hosts = map[string]*Host{}
 		}

@@ -42,11 +42,12 @@ type copied struct {
 	name string
 	base *copied
 	// These are final once its gathering's work is over.
-	isMade  bool
-	lacks   string
-	failure error // why it was not made
+	isMade    bool
+	failure   error                // why it was not made
+	previewed *hostapi.DumpRequest // nil unless its host has only a fork so far
 
-	isInFile atomic.Bool // with its block, so its host may drop it
+	lacks    atomic.Pointer[string] // set once it is made
+	isInFile atomic.Bool            // with its block, so its host may drop it
 	// These are final once moved is closed.
 	moved chan struct{}
 	dump  snapshot.Dump
@@ -89,7 +90,7 @@ func (g *gathering) serving(ctx context.Context, host *hosts.Link, calls []token
 func (g *gathering) takeGlanced(ctx context.Context, s *sighting) {
 	for id, found := range s.glanced {
 		if found.err == nil {
-			found.request.IsGlanced = true
+			found.request.IsGlanced, found.request.MayPreview = true, true
 			g.take(ctx, found.Resident, found.request)
 			continue
 		}
@@ -136,7 +137,11 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 		if reply.Unchanged && c.base != nil {
 			g.members[id] = c.base
 		} else {
-			c.isMade, c.Build, c.lacks = true, string(reply.Build), reply.Lacks
+			c.isMade, c.Build = true, string(reply.Build)
+			c.lacks.Store(&reply.Lacks)
+			if reply.IsPreview {
+				c.previewed = &request
+			}
 			g.moves.Go(func() { g.move(c, hurried) })
 		}
 		if reply.Crowded && g.record != "" || host.Room.IsBusy() {
@@ -157,7 +162,7 @@ func (g *gathering) moment(place func(*copied) (snapshot.Block, error)) snapshot
 		}
 		switch {
 		case err == nil:
-			member.Lacks = c.lacks
+			member.Lacks = *c.lacks.Load()
 		case errors.Is(err, errTooLate):
 			member.Gap, member.Lacks = api.GapTooLate, err.Error()
 		case !c.isMade && (rpc.CodeOf(err) == rpc.NotFound || rpc.CodeOf(err) == rpc.Unavailable || c.Build == ""):

@@ -40,11 +40,7 @@ func (g *gathering) move(c *copied, hurried <-chan struct{}) {
 	case <-time.After(recordDelay):
 	case <-g.ctx.Done():
 	}
-	leave, err := host.Sending.Enter(g.ctx, g.ticket)
-	if err == nil {
-		err = g.fetch(host, c)
-		leave()
-	}
+	err := g.send(host, c)
 	c.isInFile.Store(err == nil)
 	hasLeft()
 	go g.dropDump(c)
@@ -53,6 +49,21 @@ func (g *gathering) move(c *copied, hurried <-chan struct{}) {
 	}
 	c.lost = err
 	close(c.moved)
+}
+
+func (g *gathering) send(host *backlog.Host, c *copied) error {
+	if c.previewed != nil {
+		err := g.copyPreviewed(host, c)
+		if err != nil {
+			return err
+		}
+	}
+	leave, err := host.Sending.Enter(g.ctx, g.ticket)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return g.fetch(host, c)
 }
 
 func (t *taking) awaitBuild(c *copied) error {

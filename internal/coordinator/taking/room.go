@@ -66,3 +66,26 @@ func (g *gathering) askWithRoom(ctx context.Context, host *backlog.Host, process
 	}
 	return reply, err
 }
+
+// copyPreviewed has a fork copied, in its turn. It can be read meanwhile and holds nobody up, so it outwaits a stalled reader or disk.
+func (g *gathering) copyPreviewed(host *backlog.Host, c *copied) error {
+	leave, err := host.Copying.Enter(g.ctx, g.ticket)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	request, began := *c.previewed, time.Now()
+	request.MayPreview, request.Wait = false, roomPeriod
+	for {
+		request.TakeAnyRoom = host.StillFor(began) > roomLimit
+		reply, err := g.ask(g.ctx, c.Resident, request)
+		if err != nil {
+			return err
+		}
+		if !reply.NoRoom {
+			c.lacks.Store(&reply.Lacks)
+			return nil
+		}
+		host.Hurry()
+	}
+}

@@ -36,6 +36,9 @@ type ForkInput struct {
 	Mask, Flags                 uint64 // what the thread goes on with
 	AX, DI, SI, DX, R10, IP, SP uint64
 
+	// Urgent is not 0 if the thread may have been given a real-time priority. It gives that up, and so do the tasks that inherit it.
+	Urgent uint64
+
 	AllSignals, NoSignals, Renewal uint64
 	Wait, Life                     unix.Timespec
 	Name                           [16]byte

@@ -22,6 +22,7 @@
 #define SYS_wait4          61
 #define SYS_kill           62
 #define SYS_fcntl          72
+#define SYS_sched_setscheduler 144
 #define SYS_prctl          157
 #define SYS_rt_sigtimedwait 128
 #define SYS_gettid         186
@@ -295,6 +296,16 @@ move:
 
 #define INPUT(field) (ForkFrame_ForkInput+field)(SP)
 
+// RELAX ends a real-time priority. SCHED_OTHER is 0, and NoSignals serves as its priority of 0.
+#define RELAX \
+	CMPQ INPUT(ForkInput_Urgent), $0;    \
+	JEQ  6(PC);                          \
+	XORL DI, DI;                         \
+	XORL SI, SI;                         \
+	LEAQ INPUT(ForkInput_NoSignals), DX; \
+	MOVL $SYS_sched_setscheduler, AX;    \
+	SYSCALL
+
 // fork is Forker. The fork shares the table of files until it drops that, so a socket that the process closes meanwhile is closed.
 TEXT fork<>(SB), BARE, $0
 	LEAQ  INPUT(ForkInput_AllSignals), SI
@@ -326,6 +337,7 @@ TEXT fork<>(SB), BARE, $0
 done:
 	MOVQ  $1, ForkFrame_Done(SP)
 	AWAIT_SIGNAL(ForkInput_NoSignals, ForkInput_Wait)
+	RELAX
 	LEAQ  INPUT(ForkInput_Mask), SI
 	XORL  DX, DX
 	SETMASK
@@ -341,6 +353,7 @@ done:
 	JMP   CX
 
 collect:
+	RELAX
 	COLLECT
 	JMP exit
 
@@ -378,6 +391,7 @@ unmap:
 	LEAQ INPUT(ForkInput_Name), SI
 	MOVL $SYS_prctl, AX
 	SYSCALL
+	RELAX
 
 sleep:
 	AWAIT_SIGNAL(ForkInput_Renewal, ForkInput_Life)

@@ -84,6 +84,9 @@ func (f *forker) start(next *unix.PtraceRegs, unmapped family.Unmapped) error {
 	}
 	f.frame = family.NewForkFrame(next, mask)
 	f.frame.Unmapped = unmapped
+	if mayHurry(f.pid, f.tid) {
+		f.frame.Urgent = 1
+	}
 	f.frameAt = (f.regs.Rsp - redZone - uint64(unsafe.Sizeof(f.frame))) &^ 15
 	err = proc.Poke(f.tid, f.frameAt, &f.frame)
 	if err != nil {
@@ -95,7 +98,15 @@ func (f *forker) start(next *unix.PtraceRegs, unmapped family.Unmapped) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(signalMask(unix.PTRACE_SETSIGMASK, f.tid, &f.frame.AllSignals), unix.PtraceCont(f.tid, 0))
+	err = signalMask(unix.PTRACE_SETSIGMASK, f.tid, &f.frame.AllSignals)
+	f.setUrgent(true)
+	return errors.Join(err, unix.PtraceCont(f.tid, 0))
+}
+
+func (f *forker) setUrgent(isUrgent bool) {
+	if f.frame.Urgent != 0 {
+		setUrgent(f.tid, isUrgent)
+	}
 }
 
 // advance follows the thread, and stops it as it was once it is done.
@@ -137,6 +148,7 @@ func (f *forker) restore(p *process) {
 		p.hideInterruption(f.tid)
 		return
 	}
+	f.setUrgent(false)
 	_ = signalMask(unix.PTRACE_SETSIGMASK, f.tid, &f.frame.Mask) // these fail only if it has been killed
 	_ = unix.PtraceSetRegs(f.tid, &f.regs)
 }

@@ -41,6 +41,8 @@ type GlanceRequest struct {
 	// Fork asks for a fork too, as package family describes it.
 	Fork     bool
 	Unmapped family.Unmapped
+	// SparesRunning leaves running threads alone too, so their registers are not known. Only a sleeping thread then depends on the tracer.
+	SparesRunning bool
 }
 
 // A Glimpse is a process at one moment.
@@ -77,7 +79,7 @@ func (f *Freezer) Glance(request GlanceRequest) (glimpse Glimpse, err error) {
 	g.endTurn = sync.OnceFunc(t.glancing.Unlock)
 	defer g.endTurn()
 	if len(request.Pages) == 0 {
-		g.spared = sleepersOf(request.PID)
+		g.spared = sparedBy(request)
 	}
 	t.do(func() { accepted = t.beginGlance(g) })
 	if !accepted {
@@ -87,15 +89,15 @@ func (f *Freezer) Glance(request GlanceRequest) (glimpse Glimpse, err error) {
 	return g.Glimpse, g.err
 }
 
-// sleepersOf leaves out the second thread, which is to make the fork. It is the runtime's monitor, and runs no goroutine.
-func sleepersOf(pid int) (sleepers []int) {
-	tids, _ := proc.Threads(pid) // the glance meets any error
+// sparedBy leaves out the second thread, which is to make the fork. It is the runtime's monitor, and runs no goroutine.
+func sparedBy(request GlanceRequest) (spared []int) {
+	tids, _ := proc.Threads(request.PID) // the glance meets any error
 	for i, tid := range tids {
-		if i != 1 && proc.IsAsleep(pid, tid) {
-			sleepers = append(sleepers, tid)
+		if i != 1 && (request.SparesRunning || proc.IsAsleep(request.PID, tid)) {
+			spared = append(spared, tid)
 		}
 	}
-	return sleepers
+	return spared
 }
 
 // A glance is a call of Glance that has not returned. It belongs to its tracer's thread until done is closed.

@@ -107,6 +107,14 @@ func (b *Buffer) warmMore(size int) bool {
 	return unix.Madvise(next, unix.MADV_POPULATE_WRITE) == nil
 }
 
+// size returns the most that one copy can have.
+func (b *Buffer) size() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_ = b.open() // or else it has no memory
+	return len(b.memory)
+}
+
 // Crowded reports whether more than a third of the buffer is in use. A step needs room for a whole process, however little it has changed.
 func (b *Buffer) Crowded() bool {
 	b.mu.Lock()

@@ -32,20 +32,19 @@ func (c *Copy) chunk(number int) [][]byte {
 	return c.ordered[number*pagesInChunk : min((number+1)*pagesInChunk, len(c.ordered))]
 }
 
-// Chunks returns some of the copy's chunks, end to end. It reports false if the copy does not have them.
-func (c *Copy) Chunks(numbers ...int) ([]byte, bool) {
+// Chunks returns some of the copy's chunks, each as snapshot.Shrink makes it. It reports false if the copy does not have them.
+func (c *Copy) Chunks(numbers ...int) (shrunk [][]byte, found bool) {
 	c.Finish()
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	var pages [][]byte
 	for _, number := range numbers {
-		chunk := c.chunk(number)
-		if chunk == nil || len(pages)%pagesInChunk != 0 { // only the last may be short
+		pages := c.chunk(number)
+		if pages == nil {
 			return nil, false
 		}
-		pages = append(pages, chunk...)
+		shrunk = append(shrunk, snapshot.Shrink(pages))
 	}
-	return slices.Concat(pages...), true
+	return shrunk, true
 }
 
 var chunkSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}

@@ -32,8 +32,8 @@ func (f *file) add(block []byte) snapshot.Block {
 func (f *file) store(c *Copy, base snapshot.Block) snapshot.Block {
 	defer c.Close()
 	for i := range c.Sums() {
-		chunk, _ := c.Chunks(i)
-		c.Dump.Chunks = append(c.Dump.Chunks, f.add(snapshot.Compress(chunk)))
+		chunks, _ := c.Chunks(i)
+		c.Dump.Chunks = append(c.Dump.Chunks, f.add(snapshot.Compress(chunks[0])))
 	}
 	c.Base = base
 	return f.add(snapshot.Pack(&c.Dump))

@@ -21,8 +21,9 @@ var errForkGone = errors.New("its fork ended before it was read")
 
 // A fork is a process's memory as it was, as package family describes it.
 type fork struct {
-	id  proc.ID
-	end context.CancelFunc
+	id   proc.ID
+	life context.Context
+	end  context.CancelFunc
 	// memory waits until the fork can be read.
 	memory func() (*os.File, error)
 }
@@ -31,7 +32,7 @@ type fork struct {
 // to the parent's cgroup, so the fork also ends once that has less than some bytes to spare.
 func keepFork(id proc.ID, leastSpare int64) *fork {
 	ctx, end := context.WithCancel(context.Background())
-	f := &fork{id: id, end: end}
+	f := &fork{id: id, life: ctx, end: end}
 	f.memory = sync.OnceValues(func() (*os.File, error) { return f.open(ctx) })
 	go func() {
 		pidfd, err := id.Open()
@@ -40,7 +41,7 @@ func keepFork(id proc.ID, leastSpare int64) *fork {
 		}
 		defer unix.Close(pidfd)
 		for notify.Sleep(ctx, forkPeriod); ctx.Err() == nil; notify.Sleep(ctx, forkPeriod) {
-			spare := proc.SpareMemoryOf(id.Pid)
+			spare := spareMemories.of(id.Pid)
 			if spare < leastSpare {
 				break
 			}
@@ -52,6 +53,31 @@ func keepFork(id proc.ID, leastSpare int64) *fork {
 		_ = unix.PidfdSendSignal(pidfd, unix.SIGKILL, nil, 0)
 	}()
 	return f
+}
+
+// spareMemories lets all the forks in the same cgroups share a reading, which takes about a millisecond.
+var spareMemories spareReadings
+
+type spareReadings struct {
+	mu        sync.Mutex
+	byCgroups map[string]int64
+	began     time.Time
+}
+
+// of returns a reading that is no older than forkPeriod.
+func (s *spareReadings) of(pid int) int64 {
+	cgroups, _ := proc.Read(pid, "cgroup") // a fork that has ended needs no answer
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.began) > forkPeriod {
+		s.byCgroups, s.began = map[string]int64{}, time.Now()
+	}
+	spare, isKnown := s.byCgroups[string(cgroups)]
+	if !isKnown {
+		spare = proc.SpareMemoryOf(pid)
+		s.byCgroups[string(cgroups)] = spare
+	}
+	return spare
 }
 
 func (f *fork) open(ctx context.Context) (*os.File, error) {
@@ -79,4 +105,6 @@ func (f *fork) isReady() bool {
 }
 
 // isWhole reports whether the fork still has its memory, which it loses a little before it has ended.
-func (f *fork) isWhole() bool { return proc.Written(f.id.Pid) > 0 && f.id.Alive() }
+func (f *fork) isWhole() bool {
+	return f.life.Err() == nil && proc.Written(f.id.Pid) > 0 && f.id.Alive()
+}

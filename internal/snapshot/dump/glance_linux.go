@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 
 	"lull.example/lull/internal/base/budget"
 	"lull.example/lull/internal/base/proc"
@@ -33,6 +34,7 @@ type Glance struct {
 	parent layout // of its files and shared memory only
 	pages  map[uint64][]byte
 	fork   *fork
+	listed func() (layout, error)
 	// Asked has the pages to read at that moment, most needed first.
 	Asked []uint64
 }
@@ -133,6 +135,7 @@ func (g *Glance) Keep(pages [][]byte, forked proc.ID, leastSpare int64) {
 	if forked != (proc.ID{}) {
 		g.fork = keepFork(forked, leastSpare)
 	}
+	g.listed = sync.OnceValues(g.layout)
 }
 
 // Close ends the fork.
@@ -171,7 +174,7 @@ func (b *Buffer) CopyGlance(g *Glance, whyUnforked error, from Source, options O
 	c, err := b.copyGlance(g, whyUnforked, from, options)
 	if err != nil && g.fork != nil && g.from.Roots != nil && !g.fork.isWhole() {
 		unforked := *g
-		unforked.fork = nil
+		unforked.fork, unforked.listed = nil, unforked.layout
 		return b.copyGlance(&unforked, errForkGone, from, options)
 	}
 	return c, err
@@ -179,7 +182,7 @@ func (b *Buffer) CopyGlance(g *Glance, whyUnforked error, from Source, options O
 
 func (b *Buffer) copyGlance(g *Glance, whyUnforked error, from Source, options Options) (*Copy, error) {
 	from.Memory, from.Assigned, from.isBesideServices = g, nil, true
-	l, err := g.layout(from)
+	l, err := g.listed()
 	if err != nil {
 		return nil, err
 	}
@@ -197,9 +200,9 @@ func (b *Buffer) copyGlance(g *Glance, whyUnforked error, from Source, options O
 }
 
 // layout joins what the fork has to what was listed and read of its parent.
-func (g *Glance) layout(from Source) (l layout, err error) {
+func (g *Glance) layout() (l layout, err error) {
 	if g.fork != nil {
-		l, err = g.forkLayout(from)
+		l, err = g.forkLayout()
 		if err != nil {
 			return l, err
 		}
@@ -213,7 +216,7 @@ func (g *Glance) layout(from Source) (l layout, err error) {
 		return l, errors.New("nothing of it could be read in time")
 	}
 	l.external = within(l.wanted, image.Merge(append(l.external, g.parent.external...)))
-	l.mapped, l.globals, l.data = image.Merge(append(l.mapped, g.parent.mapped...)), g.parent.globals, g.parent.data
+	l.mapped, l.globals, l.data = image.Merge(append(l.mapped, g.parent.mapped...)), slices.Clip(g.parent.globals), g.parent.data
 	l.away = l.wanted // process_vm_readv would make the kernel duplicate each page of a fork
 	l.lacks = cmp.Or(l.lacks, g.parent.lacks)
 	if missed := without(within(g.parent.wanted, g.parent.written), read); len(missed) > 0 {
@@ -222,14 +225,13 @@ func (g *Glance) layout(from Source) (l layout, err error) {
 	return l, nil
 }
 
-func (g *Glance) forkLayout(from Source) (layout, error) {
+func (g *Glance) forkLayout() (layout, error) {
 	_, err := g.fork.memory()
 	if err != nil {
 		return layout{}, err
 	}
-	from.PID = g.fork.id.Pid
 	var anonymous []mapping
-	l, err := readSome(from, bestLister(), func(_ *listing, m mapping) bool {
+	l, err := readSome(Source{PID: g.fork.id.Pid, Memory: g}, bestLister(), func(_ *listing, m mapping) bool {
 		if m.isAnonymous() && m.readable {
 			anonymous = append(anonymous, m)
 		}

@@ -1,0 +1,54 @@
+package snapshot
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// A chunk is packed in two stages. Its host shrinks it to about a fifth, which costs the host less than sending all of it would.
+// A reader then compresses that, which adds a checksum.
+
+type shrinkingRoom struct {
+	chunk  [ChunkSize]byte
+	shrunk [ChunkSize + PageSize]byte
+}
+
+var shrinkingRooms = sync.Pool{New: func() any { return new(shrinkingRoom) }}
+
+// Shrink does the first stage for the pages of one chunk.
+func Shrink(pages [][]byte) []byte {
+	room := shrinkingRooms.Get().(*shrinkingRoom)
+	defer shrinkingRooms.Put(room)
+	chunk := room.chunk[:0]
+	for _, page := range pages {
+		chunk = append(chunk, page...)
+	}
+	return bytes.Clone(s2.Encode(room.shrunk[:], chunk))
+}
+
+func unshrink(shrunk []byte) ([]byte, error) {
+	size, err := s2.DecodedLen(shrunk)
+	if err != nil || size > ChunkSize {
+		return nil, ErrDamaged
+	}
+	chunk, err := s2.Decode(nil, shrunk)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return chunk, nil
+}
+
+// chunk returns the memory in one of a dump's blocks.
+func (f File) chunk(at Block, isShrunk bool) ([]byte, error) {
+	if !isShrunk {
+		return expand(f, at, ChunkSize)
+	}
+	shrunk, err := expand(f, at, s2.MaxEncodedLen(ChunkSize))
+	if err != nil {
+		return nil, err
+	}
+	return unshrink(shrunk)
+}
