@@ -121,7 +121,7 @@ func TestAStalledReaderDoesNotHoldTheFleet(t *testing.T) {
 	t.Parallel()
 	a := startAtlas(t, fleettest.Config{AgentArgs: []string{"--snapshot-memory", "80MB"}}, 48)
 	u := a.Admin
-	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot", "--times", "2")
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot", "--pause", "--times", "2")
 	kill := a.haltReader()
 	has(t, a.ask(1)(), "6c1")
 	has(t, a.ask(2)(), "9c2")
@@ -132,5 +132,24 @@ func TestAStalledReaderDoesNotHoldTheFleet(t *testing.T) {
 	has(t, hits[1].Note, "router: only the", "could not leave its host")
 	for i, hit := range hits {
 		equal(t, "the city", u.Print("start.Name", "--hit", awaitStored(u, hit).ID), fmt.Sprintf(`"c%d"`, i+1))
+	}
+}
+
+// The buffer has room for one copy, so the second stays a fork.
+func TestForksOutwaitAStalledReader(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{AgentArgs: []string{"--snapshot-memory", "80MB"}}, 48)
+	u := a.Admin
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot", "--times", "2")
+	kill := a.haltReader()
+	has(t, a.ask(1)(), "6c1")
+	has(t, a.ask(2)(), "9c2")
+	var hits []api.Hit
+	rig.Until(t, "both are listed", func() bool { hits = awaitHits(u, b.ID); return len(hits) == 2 })
+	kill()
+	for i, hit := range hits {
+		equal(t, "the note", awaitStored(u, hit).Note, "")
+		equal(t, "the city", u.Print("start.Name", "--hit", hit.ID), fmt.Sprintf(`"c%d"`, i+1))
+		equal(t, "a far value", u.Print("main.ballast[47][70000]", "--hit", hit.ID), "48")
 	}
 }
