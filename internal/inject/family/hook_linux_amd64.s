@@ -296,11 +296,10 @@ move:
 
 #define INPUT(field) (ForkFrame_ForkInput+field)(SP)
 
-// RELAX ends a real-time priority. SCHED_OTHER is 0, and NoSignals serves as its priority of 0.
+// RELAX ends the real-time priority of the task in DI. SCHED_OTHER is 0, and NoSignals serves as its priority of 0.
 #define RELAX \
 	CMPQ INPUT(ForkInput_Urgent), $0;    \
-	JEQ  6(PC);                          \
-	XORL DI, DI;                         \
+	JEQ  5(PC);                          \
 	XORL SI, SI;                         \
 	LEAQ INPUT(ForkInput_NoSignals), DX; \
 	MOVL $SYS_sched_setscheduler, AX;    \
@@ -327,7 +326,12 @@ TEXT fork<>(SB), BARE, $0
 	SYSCALL
 	TESTQ AX, AX
 	JEQ   collect
-	JPL   done
+	JMI   uncollected
+	MOVQ  AX, DI
+	RELAX
+	JMP   done
+
+uncollected:
 	MOVQ  DX, DI
 	MOVL  $SIGKILL, SI
 	MOVL  $SYS_kill, AX
@@ -337,6 +341,7 @@ TEXT fork<>(SB), BARE, $0
 done:
 	MOVQ  $1, ForkFrame_Done(SP)
 	AWAIT_SIGNAL(ForkInput_NoSignals, ForkInput_Wait)
+	XORL  DI, DI
 	RELAX
 	LEAQ  INPUT(ForkInput_Mask), SI
 	XORL  DX, DX
@@ -353,7 +358,6 @@ done:
 	JMP   CX
 
 collect:
-	RELAX
 	COLLECT
 	JMP exit
 
@@ -391,6 +395,7 @@ unmap:
 	LEAQ INPUT(ForkInput_Name), SI
 	MOVL $SYS_prctl, AX
 	SYSCALL
+	XORL DI, DI
 	RELAX
 
 sleep:

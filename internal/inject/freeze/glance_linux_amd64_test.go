@@ -143,12 +143,33 @@ func TestAProcessOutlivesATracerThatDiesInAGlance(t *testing.T) {
 		must.Happen(t, "the tracer has ended", func() bool { return proc.HasExited(glancer.pid) })
 		s.awaitProgress(t)
 	}
-	must.Happen(t, "its forks have ended, and no thread blocks signals", func() bool {
+	must.Happen(t, "its forks have ended, and no thread blocks signals or has a real-time priority", func() bool {
 		return !slices.ContainsFunc(must.Get(proc.Threads(s.pid)), func(tid int) bool {
 			children, _ := proc.Read(s.pid, fmt.Sprintf("task/%d/children", tid))
 			blocked, _ := proc.Status(tid, "SigBlk")
-			return len(children) > 0 || !slices.Equal(blocked, []string{"0000000000000000"})
+			return len(children) > 0 || isUrgent(tid) || !slices.Equal(blocked, []string{"0000000000000000"})
 		})
+	})
+}
+
+func isUrgent(tid int) bool {
+	attr, err := unix.SchedGetAttr(tid, 0)
+	return err == nil && attr.Policy != unix.SCHED_NORMAL
+}
+
+func TestAForkAloneStopsNoRunningThreadAndLeavesNoPriority(t *testing.T) {
+	t.Parallel()
+	s, _ := startWave(t, 0)
+	f := freezer(t)
+	must.Happen(t, "a fork has stopped just one thread", func() bool { // it needs another if that one was awake
+		glimpse := must.Get(f.Glance(GlanceRequest{PID: s.pid, Fork: true, SparesRunning: true}))
+		awaitReady(t, glimpse.Fork)
+		if slices.ContainsFunc(must.Get(proc.Threads(s.pid)), isUrgent) {
+			t.Fatal("a thread has kept its real-time priority")
+		}
+		must.Happen(t, "the fork has the ordinary priority", func() bool { return !isUrgent(glimpse.Fork.Pid) && glimpse.Fork.Alive() })
+		endFork(t, glimpse.Fork)
+		return len(glimpse.Threads) == 1
 	})
 }
 
