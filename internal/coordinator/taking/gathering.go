@@ -29,6 +29,9 @@ type gathering struct {
 	ticket *backlog.Ticket
 	walk   *walk
 
+	surveys   sync.Map // of pendingSurvey, by start
+	unchanged sync.Map // of *copied, by incarnation: those of a record's last step that still hold
+
 	moves   sync.WaitGroup // of its copies, off their hosts
 	mu      sync.Mutex
 	members map[uint64]*copied
@@ -76,7 +79,7 @@ func (g *gathering) lack(process hosts.Resident, err error) {
 }
 
 func (g *gathering) survey(ctx context.Context, process hosts.Resident, start hostapi.Start) hostapi.Surveyed {
-	found, err := hosts.Ask(ctx, hostapi.Survey, process, start) // on an error a reading ends here too, and says why
+	found, err := g.surveyOnce(ctx, start) // on an error a reading ends here too, and says why
 	g.lack(process, err)
 	return found
 }
@@ -107,6 +110,9 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 	id := request.Incarnation
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if c, found := g.unchanged.Load(id); found {
+		g.members[id] = c.(*copied)
+	}
 	if g.members[id] != nil {
 		return
 	}

@@ -76,6 +76,9 @@ func (t *taking) Copy(ctx context.Context, at *floor.Hit) (lacks string, err err
 	g := t.newGathering(at)
 	g.walk = &walk{fleet: t.Reach, walker: g}
 	pause := t.Clock.Status().Pause
+	if len(t.moments) > 0 {
+		g.goOnFrom(ctx, t.moments[len(t.moments)-1])
+	}
 	g.walk.visit(ctx, at.At)
 	err = g.await()
 	if err != nil {
