@@ -5,7 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
+
+// shortestLife is how long a snapshot is spared, while an older one could go in its place.
+const shortestLife = 10 * time.Minute
+
+// defaultQuota is for a disk with so much room for snapshots. At its most, it holds shortestLife of 250 users' snapshots of 30 MB, at one each in two minutes.
+func defaultQuota(room int64) int64 { return min(max(room/2, 10<<30), 40<<30) }
 
 // reserve finds the place of some more bytes of a draft. Nothing is evicted for a draft, which
 // may yet fail, so all of them together may take one user's share more than the limit.
@@ -31,7 +38,7 @@ func (s *Store) reserve(k *Kept, size int64) (offset int64, _ error) {
 }
 
 // inTheWay returns a snapshot that must go now that another is finished: the oldest of that one's owner if they are over
-// their share, or of whoever has the most if all together are over. The caller holds s.mu.
+// their share, or of whoever has the most if all together are over. Those within their shortestLife come last. The caller holds s.mu.
 func (s *Store) inTheWay(newest *Kept) (oldest *Kept) {
 	var total int64
 	used := map[string]int64{}
@@ -44,11 +51,17 @@ func (s *Store) inTheWay(newest *Kept) (oldest *Kept) {
 	if !isOver && total <= s.limits.Bytes {
 		return nil
 	}
+	rank := func(k *Kept) int {
+		if time.Since(k.finished) < shortestLife {
+			return 0
+		}
+		return 1
+	}
 	for _, k := range s.byName {
 		if k == newest || k.draft != nil || isOver && k.Owner != newest.Owner {
 			continue
 		}
-		if oldest == nil || cmp.Or(cmp.Compare(used[k.Owner], used[oldest.Owner]), oldest.finished.Compare(k.finished)) > 0 {
+		if oldest == nil || cmp.Or(rank(k)-rank(oldest), cmp.Compare(used[k.Owner], used[oldest.Owner]), oldest.finished.Compare(k.finished)) > 0 {
 			oldest = k
 		}
 	}

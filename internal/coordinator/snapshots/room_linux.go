@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -18,6 +19,15 @@ func checkRoom(dir string, size int64) error {
 		return fmt.Errorf("the coordinator's %w", err)
 	}
 	return nil
+}
+
+// freeBytes is zero if the disk cannot be measured. The folder need not have been made yet.
+func freeBytes(dir string) int64 {
+	var disk unix.Statfs_t
+	if unix.Statfs(dir, &disk) != nil && unix.Statfs(filepath.Dir(dir), &disk) != nil {
+		return 0
+	}
+	return int64(disk.Bavail) * disk.Bsize
 }
 
 func setTime(file *os.File, to time.Time) error {

@@ -40,9 +40,8 @@ type Limits struct {
 // LifeOrDefault returns how long a snapshot is kept.
 func (l Limits) LifeOrDefault() time.Duration { return cmp.Or(l.Life, defaultLife) }
 
-// Defaults, and the part of Limits.Bytes that one user may have.
+// The default life, and the part of Limits.Bytes that one user may have.
 const (
-	defaultBytes = 10 << 30
 	defaultLife  = 24 * time.Hour
 	userShare    = 4
 )
@@ -86,7 +85,7 @@ type Kept struct {
 
 // Open takes up the snapshots in a folder, which is made when it is needed.
 func Open(dir string, limits Limits, builds Builds, removing func(name string) error, audit func(user, action, detail string)) *Store {
-	limits = Limits{cmp.Or(limits.Bytes, defaultBytes), limits.LifeOrDefault()}
+	limits.Life = limits.LifeOrDefault()
 	s := &Store{dir: dir, limits: limits, builds: builds, removing: removing, audit: audit, byName: map[string]*Kept{}, byHit: map[string]*Kept{}, removed: map[string]time.Time{}}
 	statefile.Sweep(dir)
 	entries, _ := os.ReadDir(dir)
@@ -105,6 +104,13 @@ func Open(dir string, limits Limits, builds Builds, removing func(name string) e
 				}
 			}
 		}
+	}
+	if limits.Bytes == 0 {
+		room := freeBytes(dir)
+		for _, k := range s.byName {
+			room += k.size
+		}
+		s.limits.Bytes = defaultQuota(room)
 	}
 	s.fit()
 	return s
