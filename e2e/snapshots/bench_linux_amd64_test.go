@@ -155,3 +155,46 @@ func BenchmarkKeptAnswers(b *testing.B) {
 	values := slices.DeleteFunc(slices.Clone(live), func(answer string) bool { return strings.Contains(answer, ": error: ") })
 	b.Logf("%d answers, of which %d are values and the rest errors", len(live), len(values))
 }
+
+// BenchmarkForkedAnswers asks 1,000 questions of a stop, and of a snapshot that forked the same request's ten processes at that point.
+func BenchmarkForkedAnswers(b *testing.B) {
+	fleet, fernhill := rig.StartFernhill(b, fleettest.Config{Hosts: 3})
+	u, c := fleet.Admin, fleet.Admin.API()
+	for b.Loop() {
+		u.Do("pause")
+		forked := rig.Ask[api.Breakpoint](u, "break", "pricing", fleettest.FreightFunction, "--snapshot")
+		u.Do("break", "pricing", fleettest.FreightFunction, "--times", "1")
+		u.Do("continue")
+		stop := u.Wait()
+		hit := awaitStored(u, awaitHits(u, forked.ID)[0])
+		equal(b, "the snapshot's goroutine, pause and note", fmt.Sprint(hit.Process, hit.Goroutine, forked.Pause, hit.Note), fmt.Sprint(stop.Process, stop.Goroutine, false, ""))
+		questions := expressions(b.Context(), c, 1000, "runtime.allglen", "os.Args", "time.Local")
+		live := askAll(c, stop.ID, questions)
+		u.Do("continue")
+		time.Sleep(2 * time.Second) // in which the processes make more garbage
+		compare(b, "from forks", askAll(c, hit.ID, questions), live)
+		values := slices.DeleteFunc(live, func(answer string) bool { return strings.Contains(answer, ": error: ") })
+		b.Logf("%d answers are values, and the rest errors", len(values))
+	}
+	check(b, fleet, fernhill)
+}
+
+// BenchmarkRunningAnswers is the same for forks that are made while the fleet runs. The stop is a line later, and that line changes nothing.
+// It is no test, since a library's goroutine may truly change something between the two.
+func BenchmarkRunningAnswers(b *testing.B) {
+	a := startAtlas(b, fleettest.Config{}, 0)
+	u, c := a.Admin, a.Admin.API()
+	for b.Loop() {
+		forked := rig.Ask[api.Breakpoint](u, "break", "router", fmt.Sprint("main.go:", lineOf("// SURVEY")), "--snapshot")
+		u.Do("break", "router", route, "--times", "1")
+		answer := a.ask(7)
+		stop := u.Wait().ID
+		hit := awaitStored(u, awaitHits(u, forked.ID)[0])
+		questions := expressions(b.Context(), c, 1000, "main.cities", "main.ring", "main.errLost", "main.served")
+		live := askAll(c, stop, questions)
+		u.Do("continue")
+		has(b, answer(), "24c7")
+		equal(b, "whether it paused the fleet", forked.Pause, false)
+		compare(b, "from forks", askAll(c, hit.ID, questions), live)
+	}
+}
