@@ -42,8 +42,8 @@ func (l Limits) LifeOrDefault() time.Duration { return cmp.Or(l.Life, defaultLif
 
 // The default life, and the part of Limits.Bytes that one user may have.
 const (
-	defaultLife  = 24 * time.Hour
-	userShare    = 4
+	defaultLife = 24 * time.Hour
+	userShare   = 4
 )
 
 // Builds has the binaries without which a snapshot cannot be read.
