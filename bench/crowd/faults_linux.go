@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"slices"
 	"syscall"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 
 // faults are those of a fleet on this machine. On other machines, whoever runs them causes the faults.
 type faults struct {
-	loseHost, killLeader, killReader bool
-	churn                            time.Duration
+	loseHost, killLeader, killReader, killHost bool
+	churn                                      time.Duration
 }
 
 func (f *faults) addFlags() {
@@ -23,6 +24,7 @@ func (f *faults) addFlags() {
 	flag.DurationVar(&f.churn, "churn", 0, "destroy and replace the host with no services so often; not for the near fleet")
 	flag.BoolVar(&f.killReader, "kill-reader", false, "kill a reader a third of the way through")
 	flag.BoolVar(&f.killLeader, "kill-leader", false, "run three coordinators, and kill their leader half way through")
+	flag.BoolVar(&f.killHost, "kill-host", false, "destroy a host of the hits at the end, before the snapshots are read again")
 }
 
 // cause returns once the last fault of a run of some length has happened.
@@ -64,6 +66,16 @@ func killLeader(ctx context.Context, fleet *stage.Stage) error {
 		leader.Crash()
 	}
 	return err
+}
+
+// killHostOfHits comes after the timed part, since Fernhill itself does not outlast it on so few hosts.
+func (o options) killHostOfHits(ctx context.Context, fleet *stage.Stage, status api.Status) error {
+	i := slices.IndexFunc(status.Processes, func(p api.Process) bool { return p.Group == "pricing" })
+	if !o.killHost || i < 0 {
+		return nil
+	}
+	err := fleettest.Sleep(ctx, settleTime) // so that the services' record reaches past the end
+	return errors.Join(err, fleet.Host(status.Processes[i].Host).LoseMemory())
 }
 
 func (o options) replaceHost(ctx context.Context, fleet *stage.Stage) error {

@@ -53,6 +53,10 @@ func main() {
 	o.addFlags()
 	fleet := flag.String("fleet", "near", "the `kind` of fleet: near, far or overloaded")
 	memory := flag.String("snapshot-memory", "256MB", "each agent's `budget`")
+	flag.Func("snapshot-disk", "the coordinators' `quota` (default: theirs)", func(size string) error {
+		o.CoordinatorArgs = []string{"--snapshot-disk", size}
+		return nil
+	})
 	flag.DurationVar(&o.period, "period", 0, "how often each engineer takes a snapshot (default: 30s, or 10s if overloaded)")
 	flag.IntVar(&o.users, "users", 60, "how many engineers")
 	flag.IntVar(&o.rounds, "rounds", 1, "how many snapshots each takes")

@@ -58,7 +58,7 @@ func (o options) measure(ctx context.Context, fleet *stage.Stage) (*result, erro
 	r.ended, r.lost = fleettest.Now(), after.Clock.LagSeconds-before.Clock.LagSeconds
 	r.costs = after.Costs
 	stopWatching()
-	r.trouble = errors.Join(errFault, err, r.clearWatchers(ctx, fleet, watchers), r.readAgain(ctx, fleet))
+	r.trouble = errors.Join(errFault, err, r.clearWatchers(ctx, fleet, watchers), r.explainAbsent(ctx, fleet), o.killHostOfHits(ctx, fleet, after), r.readAgain(ctx, fleet))
 	return r, nil
 }
 
@@ -80,6 +80,9 @@ func (r *result) readAgain(ctx context.Context, fleet *stage.Stage) error {
 	for i := range r.attempts {
 		if a := &r.attempts[i]; a.flaw == nil && isListed[a.hit] {
 			a.flaw = a.checkOrder(ctx, fleet.Admin)
+			if a.flaw != nil {
+				r.vanished++
+			}
 		}
 	}
 	return err

@@ -25,9 +25,10 @@ func (r *result) print(out io.Writer, verdict *fleettest.Verdict) {
 		fmt.Fprintf(w, "captures and logpoints\t%d hits, of which %d were left unread\n", r.watched, r.unread)
 	}
 	fmt.Fprintf(w, "disk for all, at most\t%.2f GB\n", float64(r.mostDisk)/1e9)
-	if lives := r.evicted(); len(lives) > 0 {
-		fmt.Fprintf(w, "no longer listed\t%d, the soonest after %v\n", len(lives), slices.Min(lives).Round(time.Second))
+	if len(r.lives) > 0 {
+		fmt.Fprintf(w, "evicted by the quota\t%d, the soonest after %v\n", len(r.lives), slices.Min(r.lives).Round(time.Second))
 	}
+	fmt.Fprintf(w, "stored and then lost\t%d of %d\n", r.vanished, len(r.stored))
 	took := r.ended.Sub(r.began).Seconds()
 	fmt.Fprintf(w, "clock rate\t%.2f over %.0f s\n", 1-r.lost/took, took)
 	lost := map[string]float64{}

@@ -20,6 +20,8 @@ type usage struct {
 	cpu        map[string]float64 // seconds, by kind of daemon
 	cpuSoFar   map[int]float64    // by process
 	lastLook   time.Time
+	lives      []time.Duration // of the snapshots that the quota has evicted
+	vanished   int             // stored snapshots that are gone for no such reason
 }
 
 // A life is the time for which a snapshot was listed as stored.
@@ -62,6 +64,9 @@ func (u *usage) look(ctx context.Context, fleet *stage.Stage) {
 	var disk int64
 	for _, s := range list.Snapshots {
 		seen, isKnown := u.stored[s.Hit.ID]
+		if !isKnown && s.Hit.Storing {
+			continue
+		}
 		if !isKnown {
 			seen.first = u.lastLook
 		}
@@ -71,12 +76,30 @@ func (u *usage) look(ctx context.Context, fleet *stage.Stage) {
 	u.mostDisk = max(u.mostDisk, disk)
 }
 
-// evicted returns how long each snapshot lasted that is no longer listed.
-func (u *usage) evicted() (lives []time.Duration) {
-	for _, s := range u.stored {
-		if s.last.Before(u.lastLook) {
-			lives = append(lives, s.last.Sub(s.first))
+// explainAbsent asks the audit log about each stored snapshot that is no longer listed.
+func (u *usage) explainAbsent(ctx context.Context, fleet *stage.Stage) error {
+	isEvicted := map[string]bool{}
+	for request := (api.AuditRequest{}); ; {
+		page, err := insist(ctx, api.GetAudit, fleet.Admin, request)
+		if err != nil {
+			return err
+		}
+		for _, entry := range page.Entries {
+			isEvicted[entry.Detail] = isEvicted[entry.Detail] || entry.Action == "snapshot dropped for room"
+		}
+		if page.Next == 0 {
+			break
+		}
+		request.After = page.Next
+	}
+	for hit, s := range u.stored {
+		switch {
+		case s.last.Equal(u.lastLook):
+		case isEvicted["hit "+hit]:
+			u.lives = append(u.lives, s.last.Sub(s.first))
+		default:
+			u.vanished++
 		}
 	}
-	return lives
+	return nil
 }

@@ -33,12 +33,13 @@ var (
 // Options say what to run.
 type Options struct {
 	Shape
-	Lull, Bin    string
-	Size, Rate   int
-	Coordinators int // 1 by default
-	AgentArgs    []string
-	Keep         bool
-	Remote       Remote
+	Lull, Bin       string
+	Size, Rate      int
+	Coordinators    int // 1 by default
+	AgentArgs       []string
+	CoordinatorArgs []string
+	Keep            bool
+	Remote          Remote
 }
 
 // AddFlags defines the flags that all benchmarks have.
@@ -119,7 +120,7 @@ func (o *Options) start(ctx context.Context, fernhill fleettest.Fernhill) (*flee
 	if err != nil {
 		return nil, err
 	}
-	config := fleettest.Config{Lull: o.Lull, Hosts: o.Hosts, Coordinators: o.Coordinators, AgentArgs: o.AgentArgs}
+	config := fleettest.Config{Lull: o.Lull, Hosts: o.Hosts, Coordinators: o.Coordinators, CoordinatorArgs: o.CoordinatorArgs, AgentArgs: o.AgentArgs}
 	if o.FarDelay > 0 {
 		config.Proxies, config.SpareHosts = true, 1
 	}
