@@ -27,7 +27,9 @@ type Config struct {
 	Coordinators int    // 1 by default
 	SpareHosts   int    // further hosts, which get no fleet file
 	// Proxies sends all traffic between daemons through Fleet.Network.
-	Proxies         bool
+	Proxies bool
+	// GroupByPort runs each daemon with its port as its group id, so that a firewall can tell whose a packet is. It needs root.
+	GroupByPort     bool
 	CoordinatorArgs []string
 	AgentArgs       []string
 }
@@ -53,6 +55,7 @@ type Daemon struct {
 	Name    string
 	Address string // at which the others reach it
 	args    []string
+	user    *syscall.Credential // nil for the caller's
 }
 
 // Start starts a fleet, and returns once every host has joined.
@@ -129,6 +132,9 @@ func (f *Fleet) startDaemon(name string, args []string) (*Daemon, error) {
 		Client: Client{Binary: f.config.Lull, Home: filepath.Join(f.config.Dir, name)},
 		Name:   name, Address: address.String(), args: append(args, "--listen", address.String()),
 	}
+	if f.config.GroupByPort {
+		d.user = &syscall.Credential{Gid: uint32(address.Port())}
+	}
 	if f.Network != nil {
 		f.Network.Add(name, address)
 		advertised, err := f.Network.Open(CoordinatorName, name) // only the coordinator calls agents
@@ -151,7 +157,9 @@ func (d *Daemon) RestartWith(more ...string) error {
 	if d.Process != nil {
 		d.Crash()
 	}
-	process, err := Background(d.Command(context.Background(), slices.Concat(d.args, more)...), d.Home+".log")
+	cmd := d.Command(context.Background(), slices.Concat(d.args, more)...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: d.user}
+	process, err := Background(cmd, d.Home+".log")
 	if err == nil {
 		d.Process = process
 	}

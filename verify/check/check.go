@@ -81,11 +81,13 @@ func (r Report) String() string {
 type run struct {
 	Options
 	events     []record.Event
+	wide       bool
 	begin, end record.Time
 	rest       record.Time
 	faults     []record.Event
 	commands   []record.Event
 	stalls     []record.Event
+	reference  []record.Event          // a cache for fleetTime
 	starts     map[string]record.Event // each process's first, by name
 	passes     map[passKey]*pass
 }
@@ -108,11 +110,13 @@ func (f *finding) violate(at record.Time, format string, args ...any) {
 	f.Violations = append(f.Violations, when+": "+fmt.Sprintf(format, args...))
 }
 
-var checks = []struct {
+type promise struct {
 	name     string
 	needLull bool
 	check    func(*run, *finding)
-}{
+}
+
+var checks = []promise{
 	{"backward", false, (*run).checkBackward},
 	{"jumps", false, (*run).checkJumps},
 	{"frozen", false, (*run).checkFrozen},
@@ -145,15 +149,26 @@ var checks = []struct {
 	{"history", false, (*run).checkHistory},
 }
 
+// wideChecks need a wide layout.
+var wideChecks = []promise{
+	{"links", true, (*run).checkLinks},
+	{"gated", true, (*run).checkGated},
+	{"requests", true, (*run).checkRequests},
+	{"skew-failing", true, (*run).checkSkewInFailures},
+}
+
 // Check judges events, which are in order of time.
 func Check(events []record.Event, options Options) (Report, error) {
 	r := &run{Options: options, events: events, starts: map[string]record.Event{}, passes: map[passKey]*pass{}}
 	hosts := map[string]bool{}
 	var faults []string
+	promises := checks
 	for _, e := range events {
 		switch {
 		case e.Milestone == record.Begin:
 			r.begin = e.At
+		case e.Milestone == record.Wide:
+			r.wide, promises = true, slices.Concat(checks, wideChecks)
 		case e.Milestone == record.Rest:
 			r.rest = e.At
 		case e.Milestone == record.End:
@@ -175,7 +190,7 @@ func Check(events []record.Event, options Options) (Report, error) {
 	}
 	report := Report{Summary: fmt.Sprintf("%d hosts, %d processes, %v, %d faults: %s",
 		len(hosts), len(r.starts), r.end.Sub(r.begin).Round(time.Second), len(faults), strings.Join(faults, " ")) + r.aims()}
-	for _, c := range checks {
+	for _, c := range promises {
 		if !c.needLull || !r.Control {
 			f := finding{Result{Name: c.name}, r}
 			c.check(r, &f)
@@ -189,9 +204,11 @@ func (r *run) judged(at record.Time) bool { return r.begin <= at && at <= r.end 
 
 // struck reports whether a fault of some kind, or the recovery from it, overlaps a span.
 func (r *run) struck(from, to record.Time, kind func(*record.Fault) bool) bool {
-	return slices.ContainsFunc(r.faults, func(e record.Event) bool {
-		return kind(e.Fault) && e.At.Add(-slack) <= to && from <= e.At.Add(e.Fault.For+recovery)
-	})
+	return slices.ContainsFunc(r.faults, func(e record.Event) bool { return kind(e.Fault) && overlaps(e, from, to) })
+}
+
+func overlaps(fault record.Event, from, to record.Time) bool {
+	return fault.At.Add(-slack) <= to && from <= fault.At.Add(fault.Fault.For+recovery)
 }
 
 func anyFault(*record.Fault) bool { return true }
@@ -202,7 +219,7 @@ func failure(f *record.Fault) bool { return f.Effect != record.Slow && f.Effect 
 func mayRefuse(f *record.Fault) bool { return f.Effect != record.Slow }
 
 func harmsServices(f *record.Fault) bool {
-	return f.Effect == record.Outage || f.Effect == record.PowerLoss
+	return f.Effect == record.Crash || f.Effect == record.Outage || f.Effect == record.PowerLoss
 }
 
 // harms matches the faults that stop, cut off or kill a host's services.
@@ -218,6 +235,11 @@ func outageOf(host string) func(*record.Fault) bool {
 // kills matches the faults that kill a host's services.
 func kills(host string) func(*record.Fault) bool {
 	return func(f *record.Fault) bool { return f.Effect == record.PowerLoss && slices.Contains(f.Hosts, host) }
+}
+
+// crashesOn matches the faults that kill any of a host's services.
+func crashesOn(host string) func(*record.Fault) bool {
+	return func(f *record.Fault) bool { return f.Effect != record.Outage && harms(host)(f) }
 }
 
 // answered returns the successful commands with one of some names.

@@ -101,6 +101,31 @@ func (r *run) checkSkew(f *finding) {
 	f.Summary = fmt.Sprintf("at least: %s; around failures: %s", spread(healthy), spread(failing))
 }
 
+// checkSkewInFailures judges what checkSkew leaves out. On a local network, one failure keeps the tolerance, and two at once keep twice that.
+func (r *run) checkSkewInFailures(f *finding) {
+	var alone, together []time.Duration
+	for _, e := range r.clocks() {
+		failures := 0
+		for _, fault := range r.faults {
+			if failure(fault.Fault) && overlaps(fault, e.Clock.Since, e.At) {
+				failures++
+			}
+		}
+		switch failures {
+		case 0:
+			continue
+		case 1:
+			alone = append(alone, e.Clock.Behind)
+		default:
+			together = append(together, e.Clock.Behind)
+		}
+		if f.Checked++; e.Clock.Behind > time.Duration(min(failures, 2))*r.Skew {
+			f.violate(e.At, "%s got a message %v before it was sent, around %d failures", e.Process, e.Clock.Behind, failures)
+		}
+	}
+	f.Summary = fmt.Sprintf("around one failure, at least: %s; around more: %s", spread(alone), spread(together))
+}
+
 // A span is a stretch of real time.
 type span struct{ from, to record.Time }
 

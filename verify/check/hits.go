@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"lull.example/lull/verify/layout"
 	"lull.example/lull/verify/record"
 )
 
@@ -118,6 +119,9 @@ func (r *run) ledgers() map[ledgerKey]*ledger {
 		for _, p := range passes {
 			if p.group != b.Group || p.ticket%b.Modulus != b.Remainder || p.to < b.possible.from.Add(-slack) {
 				continue
+			}
+			if p.group == layout.Ledger && len(p.trail) == 1 && (b.Tagged || b.Pick != "") {
+				continue // only the member that took a request knows whose it is
 			}
 			// A host that is out of reach is disarmed when it comes back. It may be armed as late, if lull said so.
 			if p.from <= b.possible.to.Add(slack) || r.struck(b.possible.to, b.possible.to, failure) && r.struck(p.from, p.from, failure) {

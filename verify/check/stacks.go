@@ -62,6 +62,9 @@ func (r *run) checkStacks(f *finding) {
 			f.violate(e.At, "hit %s shows %v; the request came by %v", c.About.ID, hops(c.Reply.Frames), p.trail)
 		}
 		complete, frames := true, c.Reply.Frames
+		if last := len(frames) - 1; r.isVisit(p) && last > 0 && frames[last].Gap == "untraced" && follows(frames[:last], p.trail, false) {
+			frames = frames[:last]
+		}
 		// A witness reads datagrams from its peers, so lull cannot know that a stroll began there. It must say so, and only at the end.
 		if last := len(frames) - 1; len(p.trail) == 1 && r.starts[p.trail[0]].Group == layout.Witness && last > 0 {
 			if frames[last].Gap != "untraced" {
@@ -119,15 +122,20 @@ func (r *run) checkRecordings(f *finding) {
 
 // explains reports whether a gap's label can be true.
 func (r *run) explains(gap record.Frame, hit *record.Hit, p *pass, read record.Time) bool {
+	if p.isMail() && (gap.Gap == "untraced" || gap.Gap == "returned") {
+		return true // checkLinks judges these
+	}
 	switch gap.Gap {
 	case "crashed":
 		return r.struck(p.from, read, func(f *record.Fault) bool {
-			return slices.ContainsFunc(p.trail, func(process string) bool { return kills(r.starts[process].Host)(f) })
+			return slices.ContainsFunc(p.trail, func(process string) bool { return crashesOn(r.starts[process].Host)(f) })
 		})
 	case "unreachable", "unknown":
 		return r.struck(p.from, read, anyFault)
 	case "returned", "not-read":
 		return r.struck(p.from, read, failure)
+	case "not-kept": // a failure may take a caller's copy before it is stored
+		return r.wide && hit.Kind == "snapshot" && r.struck(p.from, read, failure)
 	case "too-late": // a captured request goes on while its callers are read
 		return hit.Kind != "stop" || r.struck(p.from, read, failure)
 	}

@@ -1,7 +1,9 @@
 package check
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"lull.example/lull/verify/record"
 )
@@ -17,13 +19,13 @@ func (r *run) checkTimes(f *finding) {
 			due[id] = append(due[id], p.to)
 		}
 	}
-	lists := r.answered("breakpoints")
+	lists, unforked := r.answered("breakpoints"), r.unforked(f)
 	for _, b := range r.breakpoints() {
 		if b.Times == 0 {
 			continue
 		}
 		f.Checked++
-		if letGo[b.id] > 0 && !r.mayGiveWay(b) {
+		if letGo[b.id] > unforked[b.id] && !r.mayGiveWay(b) {
 			f.violate(b.certain.from, "breakpoint %d has %d hits that were let go, with nothing to give way to", b.id, letGo[b.id])
 		}
 		passes, spent := slices.Sorted(slices.Values(due[b.id])), r.end
@@ -50,6 +52,23 @@ func (r *run) checkTimes(f *finding) {
 			}
 		}
 	}
+}
+
+// unforked counts, by breakpoint, the passes that say why they got no snapshot. The manual allows that in a failure and on a busy host.
+// Only a wide run is given that excuse, since the others take few snapshots.
+func (r *run) unforked(f *finding) map[int]int {
+	counts, busy := map[int]int{}, 0
+	if !r.wide {
+		return counts
+	}
+	for _, hit := range r.listings(func(record.Time, []record.Hit) {}) {
+		if hit.LetGo && strings.Contains(hit.Note, "no snapshot") {
+			counts[hit.Breakpoint]++
+			busy += strings.Count(hit.Note, "too busy")
+		}
+	}
+	f.Summary = fmt.Sprintf("%d passes got no snapshot because their host was too busy", busy)
+	return counts
 }
 
 // mayGiveWay reports whether a breakpoint's hits may have been let go: it stops the fleet, and a step or a record was under way in its life.

@@ -26,6 +26,9 @@ const Stopper = "stopper"
 // Users are the engineers' names. Each has a home of that name, which is logged in.
 var Users = []string{Stopper, "capturer", "pauser", "counter"}
 
+// WideUsers are the further engineers of a wide layout.
+var WideUsers = []string{"snapper", "onlooker"}
+
 // Config says what to drive. The driver runs on the layout's first host.
 type Config struct {
 	Layout   layout.Layout
@@ -41,6 +44,7 @@ type Driver struct {
 	Config
 	record                             *record.Writer
 	stopper, capturer, pauser, counter *user
+	snapper, onlooker                  *user
 	floor                              sync.Mutex  // lull refuses a step while another user holds the fleet
 	turn                               sync.Mutex  // whoever has it plays the stopper; it is taken before the floor
 	wanted                             atomic.Bool // Play waits for the turn
@@ -56,26 +60,32 @@ func New(config Config) (*Driver, error) {
 		return nil, err
 	}
 	d := &Driver{Config: config, record: w}
-	for i, u := range []**user{&d.stopper, &d.capturer, &d.pauser, &d.counter} {
-		client := fleettest.Client{Binary: config.Host.Binary, Home: filepath.Join(config.Homes, Users[i])}
-		*u = &user{name: Users[i], client: client, record: w}
+	for i, u := range []**user{&d.stopper, &d.capturer, &d.pauser, &d.counter, &d.snapper, &d.onlooker} {
+		name := slices.Concat(Users, WideUsers)[i]
+		client := fleettest.Client{Binary: config.Host.Binary, Home: filepath.Join(config.Homes, name)}
+		*u = &user{name: name, client: client, record: w}
 	}
 	return d, nil
 }
 
 // Arm sets the logpoints that last the whole run, best before any service starts.
 func (d *Driver) Arm() error {
-	for _, w := range []record.Watch{
+	watches := []record.Watch{
 		{Group: layout.Gate, Modulus: 1}, {Group: layout.Router, Modulus: 1}, {Group: layout.Store, Modulus: 1}, {Group: layout.Late, Modulus: 1},
 		{Group: layout.Store, Modulus: tally.TaggedEvery, Tagged: true},
 		{Group: layout.Gate, Modulus: 1, Every: 3},
 		{Group: layout.Witness, Modulus: 1},
-	} {
+	}
+	if d.Layout.Wide {
+		d.record.Write(record.Event{Milestone: record.Wide})
+		watches = append(watches, wideWatches()...)
+	}
+	for _, w := range watches {
 		id, ok := d.counter.watch(w, "--new-group", "--log", "{ticket}")
 		if !ok {
 			return fmt.Errorf("cannot set a logpoint in %s; the driver's record has the error", w.Group)
 		}
-		if !w.Tagged {
+		if !w.Tagged && w.Pick == "" {
 			d.lasting = append(d.lasting, id)
 		}
 	}
@@ -104,7 +114,11 @@ func (d *Driver) Begin(ctx context.Context) error {
 // Work plays the engineers until ctx ends. Each then finishes its round.
 func (d *Driver) Work(ctx context.Context) {
 	var all sync.WaitGroup
-	for i, round := range []func(context.Context, *rand.Rand){d.stopRound, d.captureRound, d.pauseRound, d.countRound} {
+	rounds := []func(context.Context, *rand.Rand){d.stopRound, d.captureRound, d.pauseRound, d.countRound}
+	if d.Layout.Wide {
+		rounds = append(rounds, d.snapshotRound, d.lookRound)
+	}
+	for i, round := range rounds {
 		all.Go(func() {
 			for random := rand.New(rand.NewPCG(d.Seed, uint64(i))); ctx.Err() == nil; {
 				round(ctx, random)
@@ -155,5 +169,6 @@ func (d *Driver) End() error {
 	}
 	d.stopper.readAgain(d.stopper.read...)
 	d.capturer.readAgain(d.capturer.read...)
+	d.snapper.readAgain(d.snapper.read...)
 	return nil
 }

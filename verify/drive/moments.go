@@ -43,6 +43,8 @@ var plays = map[record.Moment]func(*take){
 	record.InCondition:    (*take).stopByReader,
 	record.InRescue:       (*take).abandonStop,
 	record.InStart:        (*take).startMembers,
+	record.InGate:         (*take).visit,
+	record.InLink:         (*take).stopBeyondQueue,
 }
 
 // Play may be called during Work. The stopper and the pauser leave their rounds for it; the others work on.

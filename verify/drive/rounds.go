@@ -91,7 +91,7 @@ func (d *Driver) examine(hit *record.Hit, random *rand.Rand) (stepped bool) {
 
 func (d *Driver) captureRound(ctx context.Context, random *rand.Rand) {
 	u := d.capturer
-	id, ok := u.watch(record.Watch{Group: someGroup(random), Modulus: 4 * tally.WatchedEvery, Remainder: tally.WatchedEvery}, "--capture")
+	id, ok := u.watch(record.Watch{Group: d.anyGroup(random), Modulus: 4 * tally.WatchedEvery, Remainder: tally.WatchedEvery}, "--capture")
 	idle(ctx, random, 2*time.Second, 5*time.Second)
 	u.clearAll()
 	if !ok {

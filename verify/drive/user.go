@@ -136,6 +136,8 @@ func (u *user) watch(w record.Watch, flags ...string) (id int, ok bool) {
 	}
 	if w.Tagged {
 		args = append(args, "--mine")
+	} else if w.Pick != "" {
+		args = append(args, w.Pick)
 	} else if w.Modulus > 1 {
 		args = append(args, "--if", "ticket % "+strconv.FormatUint(w.Modulus, 10)+" == "+strconv.FormatUint(w.Remainder, 10))
 	}

@@ -22,6 +22,14 @@ const (
 	Late    = "late"
 )
 
+// The groups of a wide layout alone.
+const (
+	Broker = "broker"
+	Sorter = "sorter"
+	Packer = "packer"
+	Ledger = "ledger"
+)
+
 // Ports, the same on every host.
 const (
 	GatePort = 7601 + iota
@@ -29,6 +37,10 @@ const (
 	StorePort
 	RaftPort
 	WitnessPort
+	BrokerPort
+	PackerPort
+	LedgerPort
+	LedgerRaftPort
 )
 
 // A Layout is a run's hosts and settings. The first host runs the clients, so that one clock
@@ -39,6 +51,7 @@ type Layout struct {
 	Think    time.Duration // a client's wait between requests
 	Records  string        // the folder for events
 	Data     string        // the folder for the store's logs
+	Wide     bool          // some requests also cross a queue, a channel and a ledger, or linger, or suit a selector
 }
 
 // Flags adds the flags that Args writes.
@@ -51,6 +64,7 @@ func (l *Layout) Flags(flags *flag.FlagSet) {
 	flags.DurationVar(&l.Think, "think", 20*time.Millisecond, "a client's wait between requests")
 	flags.StringVar(&l.Records, "records", "records", "the `folder` for the record")
 	flags.StringVar(&l.Data, "data", "data", "the `folder` for the store's logs")
+	flags.BoolVar(&l.Wide, "wide", false, "add the storm's services and requests")
 }
 
 // Validate refuses a layout that has no room for every role.
@@ -66,7 +80,7 @@ func (l Layout) Args(s Service) []string {
 	return []string{
 		"--group", s.Group, "--name", s.Name, "--host", s.Host, "--number", strconv.Itoa(s.Number),
 		"--hosts", strings.Join(l.Hosts, ","), "--election", l.Election.String(), "--think", l.Think.String(),
-		"--records", l.Records, "--data", l.Data,
+		"--records", l.Records, "--data", l.Data, "--wide=" + strconv.FormatBool(l.Wide),
 	}
 }
 
@@ -95,14 +109,19 @@ func Member(group, host string, number int) Service {
 // Services returns what runs on a host.
 func (l Layout) Services(host string) []Service {
 	n := slices.Index(l.Hosts, host)
-	witness := Member(Witness, host, n)
+	var own, wide []Service
 	switch {
 	case n == 0:
-		return []Service{witness, Member(Client, host, 1), Member(Client, host, 2)}
+		own, wide = []Service{Member(Client, host, 1), Member(Client, host, 2)}, []Service{Member(Broker, host, n)}
 	case slices.Contains(l.StoreHosts(), host):
-		return []Service{witness, Member(Store, host, n)}
+		own, wide = []Service{Member(Store, host, n)}, []Service{Member(Ledger, host, n)}
+	default:
+		own, wide = []Service{Member(Gate, host, n), Member(Router, host, n)}, []Service{Member(Sorter, host, n), Member(Packer, host, n)}
 	}
-	return []Service{witness, Member(Gate, host, n), Member(Router, host, n)}
+	if !l.Wide {
+		wide = nil
+	}
+	return slices.Concat([]Service{Member(Witness, host, n)}, own, wide)
 }
 
 // Address joins a host and a port.

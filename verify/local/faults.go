@@ -149,18 +149,26 @@ func (r *run) injectAll(ctx context.Context) error {
 	return fleettest.Sleep(ctx, r.Calm)
 }
 
-// strike also notes the fault in the record.
 func (s scene) strike(name string, moment record.Moment) error {
+	return s.suffer(name, faults[name], moment)
+}
+
+// suffer strikes with a fault, and notes it in the record.
+func (s scene) suffer(name string, f fault, moment record.Moment) error {
 	began := record.Now()
-	err := faults[name].strike(s)
+	err := f.strike(s)
 	s.notes.Write(record.Event{At: began, Fault: &record.Fault{
-		Name: name, Effect: faults[name].effect, Hosts: []string{s.layout.Hosts[s.victim]}, For: record.Now().Sub(began),
+		Name: name, Effect: f.effect, Hosts: []string{s.layout.Hosts[s.victim]}, For: record.Now().Sub(began),
 		Moment: moment,
 	}})
 	return err
 }
 
-func (s scene) host() *fleettest.Host { return s.fleet.Hosts[s.victim] }
+func (s scene) host() *fleettest.Host {
+	s.starting.Lock()
+	defer s.starting.Unlock()
+	return s.fleet.Hosts[s.victim]
+}
 
 func (s scene) restartCoordinator(after time.Duration) error {
 	c := s.fleet.Coordinator

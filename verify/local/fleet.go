@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -43,6 +44,7 @@ type Config struct {
 	Think    time.Duration
 	Starters int
 	Seed     uint64
+	Storm    *Storm // if set, it draws the faults
 }
 
 // Records returns the folder in which a run leaves its record.
@@ -50,21 +52,24 @@ func (c Config) Records() string { return filepath.Join(c.Dir, "records") }
 
 type run struct {
 	Config
-	layout layout.Layout
-	tally  string
-	fleet  *fleettest.Fleet
-	notes  *record.Writer
-	admin  *drive.Admin
-	driver *drive.Driver
-	missed error // the moments that never came; they fail the run, but do not end it
+	layout   layout.Layout
+	tally    string
+	fleet    *fleettest.Fleet
+	services map[string]*fleettest.Process // by name
+	notes    *record.Writer
+	admin    *drive.Admin
+	leader   *fleettest.Daemon // as a storm's round began
+	driver   *drive.Driver
+	starting sync.Mutex // guards the fleet's lists while two faults strike
+	missed   error      // the moments that never came; they fail the run, but do not end it
 	// A host's and a user's ticket that no longer work, if there are any yet.
 	revoked, revokedUser string
 }
 
 // Run builds the programs, runs the fleet, and leaves no process behind.
 func Run(ctx context.Context, config Config) (err error) {
-	r := &run{Config: config, tally: filepath.Join(config.Dir, "tally")}
-	r.layout = layout.Layout{Election: r.Election, Think: r.Think, Records: r.Records(), Data: filepath.Join(r.Dir, "data")}
+	r := &run{Config: config, tally: filepath.Join(config.Dir, "tally"), services: map[string]*fleettest.Process{}}
+	r.layout = layout.Layout{Election: r.Election, Think: r.Think, Records: r.Records(), Data: filepath.Join(r.Dir, "data"), Wide: r.Storm != nil}
 	for i := range r.Hosts { // the process id keeps runs on one machine apart
 		r.layout.Hosts = append(r.layout.Hosts, fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()/256%250, os.Getpid()%256, i+1))
 	}
@@ -76,7 +81,11 @@ func Run(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
-	if err := fleettest.Build(ctx, r.Lull, "verify", "-o", r.tally, "./cmd/tally"); err != nil {
+	program := "./cmd/tally"
+	if r.layout.Wide {
+		program = "./cmd/widetally"
+	}
+	if err := fleettest.Build(ctx, r.Lull, "verify", "-o", r.tally, program); err != nil {
 		return err
 	}
 	if slices.Contains(r.Faults, "unseen-build") {
@@ -104,6 +113,13 @@ func Run(ctx context.Context, config Config) (err error) {
 
 func (r *run) debugged(ctx context.Context) (err error) {
 	config := fleettest.Config{Lull: r.Lull, Dir: r.Dir, Hosts: r.Hosts + max(r.Idle, 1), Proxies: true}
+	inject := r.injectAll
+	if r.Storm != nil {
+		inject = r.storm
+		if err := r.prepareStorm(&config); err != nil {
+			return err
+		}
+	}
 	if r.fleet, err = fleettest.Start(ctx, config); err != nil {
 		return err
 	}
@@ -131,7 +147,7 @@ func (r *run) debugged(ctx context.Context) (err error) {
 		return err
 	}
 	working, finish := context.WithCancelCause(ctx)
-	go func() { finish(r.injectAll(ctx)) }()
+	go func() { finish(inject(ctx)) }()
 	driver.Work(working)
 	if err := context.Cause(working); !errors.Is(err, context.Canceled) {
 		return err
@@ -146,7 +162,11 @@ func begin(ctx context.Context, driver *drive.Driver) error {
 }
 
 func (r *run) logIn(ctx context.Context) error {
-	for _, name := range drive.Users {
+	users := drive.Users
+	if r.layout.Wide {
+		users = slices.Concat(users, drive.WideUsers)
+	}
+	for _, name := range users {
 		if err := r.logInAs(ctx, name); err != nil {
 			return err
 		}
@@ -165,13 +185,18 @@ func (r *run) logInAs(ctx context.Context, name string) error {
 }
 
 // launch starts a host's services.
-func (r *run) launch(host int) error {
+func (r *run) launch(host int) (err error) {
 	for _, s := range r.layout.Services(r.layout.Hosts[host]) {
-		if _, err := r.fleet.Hosts[host].Launch(s.Group, s.Name, append([]string{r.tally}, r.layout.Args(s)...)...); err != nil {
-			return err
-		}
+		err = errors.Join(err, r.launchOne(host, s))
 	}
-	return nil
+	return err
+}
+
+func (r *run) launchOne(host int, s layout.Service) (err error) {
+	r.starting.Lock()
+	defer r.starting.Unlock()
+	r.services[s.Name], err = r.fleet.Hosts[host].Launch(s.Group, s.Name, append([]string{r.tally}, r.layout.Args(s)...)...)
+	return err
 }
 
 // control runs the workload without lull, for three calm spells.

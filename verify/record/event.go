@@ -24,6 +24,8 @@ type Event struct {
 	Start     *Start    `json:"start,omitempty"`
 	Op        *Op       `json:"op,omitempty"`
 	Pass      *Pass     `json:"pass,omitempty"`
+	Linger    *Pass     `json:"linger,omitempty"` // a long wait, in place of the watched line
+	Visit     *Visit    `json:"visit,omitempty"`
 	Role      *Role     `json:"role,omitempty"`
 	Clock     *Clock    `json:"clock,omitempty"`
 	Pulse     *Pulse    `json:"pulse,omitempty"`
@@ -40,6 +42,7 @@ type Milestone string
 // Only what happens between Begin and End is judged.
 const (
 	Steady Milestone = "steady" // a client has had a run of answers
+	Wide   Milestone = "wide"   // the run has a wide layout, and its engineers
 	Begin  Milestone = "begin"
 	Rest   Milestone = "rest" // from here on only logpoints are set, and lull has had time to settle
 	End    Milestone = "end"
@@ -66,6 +69,14 @@ type Pass struct {
 	Ticket uint64   `json:"ticket"`
 	Trail  []string `json:"trail,omitempty"` // the processes that the request came through, this one last
 	Done   bool     `json:"done,omitempty"`
+}
+
+// A Visit is an engineer's own request, sent from outside the fleet to a stop with --mine. It ended at its event's time.
+type Visit struct {
+	Sent       Time
+	Ticket     uint64
+	Breakpoint int
+	Error      string `json:",omitempty"`
 }
 
 // Role is a store member's change of role.
@@ -133,9 +144,10 @@ type Intent struct {
 type Watch struct {
 	Group              string
 	Modulus, Remainder uint64
-	Tagged             bool // it picks them by their tag, and not by a condition
-	Every              int  // if set, only every so many of them, counted across the fleet, are hits
-	Times              int  // if set, only the first so many are hits
+	Tagged             bool   // it picks them by their tag, and not by a condition
+	Pick               string `json:",omitempty"` // likewise, by this option
+	Every              int    // if set, only every so many of them, counted across the fleet, are hits
+	Times              int    // if set, only the first so many are hits
 }
 
 // Reply has the fields of lull's JSON that are judged.
@@ -150,6 +162,25 @@ type Reply struct {
 	Kept        *Hit         `json:"kept,omitempty"`
 	Unreached   []string     `json:"unreached,omitempty"` // the hosts that are not known to have a new breakpoint
 	Notice      string       `json:"notice,omitempty"`
+	Steps       []Hit        `json:"steps,omitempty"`
+	Requests    []Request    `json:"requests,omitempty"`
+	Unlisted    []Unlisted   `json:"unlisted,omitempty"`
+}
+
+// Request is an entry of `lull requests`.
+type Request struct {
+	Operation string `json:"operation"`
+	Process   string `json:"process"`
+	Function  string `json:"function"`
+	Tag       string `json:"tag,omitempty"`
+	AgeMS     int64  `json:"age_ms"`
+}
+
+// Unlisted is a host or a process that `lull requests` could not read.
+type Unlisted struct {
+	Host    string `json:"host"`
+	Process string `json:"process,omitempty"`
+	Why     string `json:"why"`
 }
 
 // A Hold keeps the fleet paused.
@@ -228,9 +259,13 @@ const (
 	InCondition    Moment = "condition"    // of a stop, which a reader must test
 	InRescue       Moment = "rescue"       // of a stop whose prompt has vanished
 	InStart        Moment = "start"        // of members, while breakpoints are set for them
+
+	// These need a wide layout.
+	InGate Moment = "gate" // a request is on its way to a stop with --mine
+	InLink Moment = "link" // a stop beyond the queue is read
 )
 
-// Moments lists them all.
+// Moments lists those that any layout has.
 var Moments = []Moment{InStep, InWaitingStep, InKeep, InSnapshot, InRecord, InAnnouncement, InCondition, InRescue, InStart}
 
 // An Effect says what a fault does by itself, and so what it may excuse.
@@ -243,6 +278,7 @@ const (
 	Daemon      Effect = "daemon"      // only lull's processes, links or disks fail
 	Uplink      Effect = "uplink"      // the hosts cannot reach the coordinator, but can their peers
 	Coordinator Effect = "coordinator" // the same, and no host can reach the coordinator
+	Crash       Effect = "crash"       // a service dies, and its host lives
 	Outage      Effect = "outage"      // the hosts' services are stopped or cut off too
 	PowerLoss   Effect = "power-loss"  // the hosts' services die too
 )

@@ -50,8 +50,11 @@ func (w *Writer) Write(e Event) {
 func (w *Writer) Close() error { return w.file.Close() }
 
 // Read returns the events of all files in a folder, in order of time.
-func Read(dir string) ([]Event, error) {
-	paths, err := filepath.Glob(filepath.Join(dir, "*.jsonl"))
+func Read(dir string) ([]Event, error) { return ReadGroup(dir, "") }
+
+// ReadGroup is Read for the members of one group.
+func ReadGroup(dir, group string) ([]Event, error) {
+	paths, err := filepath.Glob(filepath.Join(dir, group+"*.jsonl"))
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,10 @@ func runClient(s *service) error {
 	for worker := range uint64(workers) {
 		go c.work(rand.New(rand.NewPCG(uint64(s.Number), worker)))
 	}
+	if s.layout.Wide {
+		go c.sendEach(request{Mail: true}, 1e11, WatchedEvery)
+		go c.sendEach(request{Linger: true, Detours: 1}, 2e11+1, 2)
+	}
 	select {}
 }
 
@@ -43,28 +47,58 @@ func (c *client) work(random *rand.Rand) {
 	for {
 		time.Sleep(time.Duration(random.Int64N(2*int64(c.layout.Think) + 1)))
 		r := request{Ticket: c.tickets.Add(1), Key: int(hotKeys.Uint64()), Swap: random.IntN(2) == 0, Detours: int(depths.Uint64())}
-		op := record.Op{Sent: record.Now(), Ticket: r.Ticket, Key: r.Key, Swap: r.Swap}
-		answer, err := c.handle(r.Ticket, r)
-		if op.Got = answer.Value; err != nil {
-			op.Error = err.Error()
-			c.streak.Store(0)
-		} else if c.streak.Add(1) == steadyAfter {
-			c.record.Write(record.Event{Milestone: record.Steady})
-		}
-		c.record.Write(record.Event{Op: &op})
+		c.send(r)
 	}
+}
+
+// sendEach sends a few requests of one kind each second, with tickets of their own. They read a key that nobody writes.
+func (c *client) sendEach(r request, first, step uint64) {
+	r.Key = keys
+	for r.Ticket = uint64(c.Number)*1e12 + first; ; r.Ticket += step {
+		time.Sleep(10 * c.layout.Think)
+		c.send(r)
+	}
+}
+
+func (c *client) send(r request) {
+	op := record.Op{Sent: record.Now(), Ticket: r.Ticket, Key: r.Key, Swap: r.Swap}
+	answer, err := c.handle(r.Ticket, r)
+	if op.Got = answer.Value; err != nil {
+		op.Error = err.Error()
+		c.streak.Store(0)
+	} else if c.streak.Add(1) == steadyAfter {
+		c.record.Write(record.Event{Milestone: record.Steady})
+	}
+	c.record.Write(record.Event{Op: &op})
 }
 
 func (c *client) handle(ticket uint64, r request) (reply, error) {
 	deadline := time.Now().Add(5 * c.layout.Election)
+	if r.Linger {
+		deadline = deadline.Add(Lingering)
+	}
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	r.Deadline = deadline.UnixNano()
-	answer, err := c.post(ctx, c.arrive(r))
+	answer, err := c.post(ctx, c.arrive(r), tagOf(ticket))
 	return answer, c.blame(ticket, err)
 }
 
-func (c *client) post(ctx context.Context, r request) (answer reply, err error) {
+func tagOf(ticket uint64) string {
+	if ticket%TaggedEvery == 0 {
+		return Tag
+	}
+	return ""
+}
+
+// Visit sends one tagged request from outside the fleet, as an engineer's curl would.
+func Visit(ctx context.Context, l layout.Layout, ticket uint64, tag string, mail bool) error {
+	c := client{service: &service{layout: l}, http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	_, err := c.post(ctx, request{Ticket: ticket, Key: keys, Detours: 1, Mail: mail, Deadline: time.Now().Add(time.Minute).UnixNano()}, tag)
+	return err
+}
+
+func (c *client) post(ctx context.Context, r request, tag string) (answer reply, err error) {
 	body, err := json.Marshal(r)
 	if err != nil {
 		return answer, err
@@ -75,8 +109,11 @@ func (c *client) post(ctx context.Context, r request) (answer reply, err error) 
 	if err != nil {
 		return answer, err
 	}
-	if r.Ticket%TaggedEvery == 0 {
-		out.Header.Set("Lull-Tag", Tag)
+	if tag != "" {
+		out.Header.Set("Lull-Tag", tag)
+	}
+	if c.layout.Wide {
+		label(out, r.Ticket)
 	}
 	response, err := c.http.Do(out)
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 	"lull.example/lull/verify/record"
 )
 
+// keys is how many registers are written. One more is only read.
 const keys = 32
 
 // A store is one member. Swaps go through the log. Reads don't: they trust the leader's lease, so
@@ -30,58 +31,59 @@ type store struct {
 	lease     atomic.Pointer[time.Time]
 }
 
-func runStore(s *service) error {
+func runStore(s *service) (err error) {
 	st := &store{service: s}
 	st.lease.Store(new(time.Time))
-	if err := st.joinCluster(); err != nil {
+	if st.raft, err = s.joinCluster(layout.RaftPort, &st.registers); err != nil {
 		return err
 	}
-	st.raft.RegisterObserver(raft.NewObserver(nil, false, func(o *raft.Observation) bool {
-		if state, ok := o.Data.(raft.RaftState); ok {
-			s.record.Write(record.Event{Role: &record.Role{State: state.String()}})
-		}
-		return false
-	}))
 	go st.renewLease()
 	return serveGRPC(layout.Address(s.Host, layout.StorePort), st)
 }
 
-func (st *store) joinCluster() error {
+func (s *service) joinCluster(port int, state raft.FSM) (*raft.Raft, error) {
 	config := raft.DefaultConfig()
-	config.LocalID = raft.ServerID(st.Host)
-	config.HeartbeatTimeout, config.ElectionTimeout = st.layout.Election, st.layout.Election
-	config.LeaderLeaseTimeout = st.layout.Election / 2
+	config.LocalID = raft.ServerID(s.Host)
+	config.HeartbeatTimeout, config.ElectionTimeout = s.layout.Election, s.layout.Election
+	config.LeaderLeaseTimeout = s.layout.Election / 2
 	config.SnapshotThreshold = math.MaxUint64
 	config.LogLevel = "warn"
 
-	if err := os.MkdirAll(st.layout.Data, 0o755); err != nil {
-		return err
+	if err := os.MkdirAll(s.layout.Data, 0o755); err != nil {
+		return nil, err
 	}
-	logs, err := raftboltdb.NewBoltStore(filepath.Join(st.layout.Data, st.Name+".db"))
+	logs, err := raftboltdb.NewBoltStore(filepath.Join(s.layout.Data, s.Name+".db"))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	address, err := net.ResolveTCPAddr("tcp", layout.Address(st.Host, layout.RaftPort))
+	address, err := net.ResolveTCPAddr("tcp", layout.Address(s.Host, port))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	transport, err := raft.NewTCPTransport(address.String(), address, 3, 10*st.layout.Election, os.Stderr)
+	transport, err := raft.NewTCPTransport(address.String(), address, 3, 10*s.layout.Election, os.Stderr)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if st.raft, err = raft.NewRaft(config, &st.registers, logs, logs, raft.NewDiscardSnapshotStore(), transport); err != nil {
-		return err
+	cluster, err := raft.NewRaft(config, state, logs, logs, raft.NewDiscardSnapshotStore(), transport)
+	if err != nil {
+		return nil, err
 	}
+	cluster.RegisterObserver(raft.NewObserver(nil, false, func(o *raft.Observation) bool {
+		if role, ok := o.Data.(raft.RaftState); ok {
+			s.record.Write(record.Event{Role: &record.Role{State: role.String()}})
+		}
+		return false
+	}))
 	var members raft.Configuration
-	for _, host := range st.layout.StoreHosts() {
+	for _, host := range s.layout.StoreHosts() {
 		members.Servers = append(members.Servers, raft.Server{
-			ID: raft.ServerID(host), Address: raft.ServerAddress(layout.Address(host, layout.RaftPort)),
+			ID: raft.ServerID(host), Address: raft.ServerAddress(layout.Address(host, port)),
 		})
 	}
-	if err := st.raft.BootstrapCluster(members).Error(); !errors.Is(err, raft.ErrCantBootstrap) {
-		return err
+	if err := cluster.BootstrapCluster(members).Error(); err != nil && !errors.Is(err, raft.ErrCantBootstrap) {
+		return nil, err
 	}
-	return nil
+	return cluster, nil
 }
 
 // renewLease commits an entry again and again. Each proves that nobody else could be elected
@@ -127,7 +129,7 @@ func (st *store) execute(r request) (uint64, error) {
 }
 
 // registers is the replicated state. Runs are short, so the log is never compacted.
-type registers [keys]atomic.Uint64
+type registers [keys + 1]atomic.Uint64
 
 func (regs *registers) Apply(entry *raft.Log) any {
 	var r request

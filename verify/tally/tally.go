@@ -4,6 +4,7 @@
 package tally
 
 import (
+	"flag"
 	"fmt"
 	"log"
 	"slices"
@@ -36,6 +37,8 @@ type request struct {
 	Detours  int   // further routers to visit
 	Deadline int64 // wall clock; the store aborts a later request
 	Trail    []string
+	Mail     bool `json:",omitempty"` // it goes from its gate to the queue
+	Linger   bool `json:",omitempty"` // it waits in its last router
 }
 
 type reply struct {
@@ -48,15 +51,34 @@ type service struct {
 	layout.Service
 	layout layout.Layout
 	record *record.Writer
+	queue  Queue
 }
 
-// Run runs a service until it fails, or its work is done.
-func Run(l layout.Layout, member layout.Service) error {
+// Main runs the service that the process's arguments name.
+func Main(queue Queue) {
+	var l layout.Layout
+	var s layout.Service
+	l.Flags(flag.CommandLine)
+	flag.StringVar(&s.Group, "group", "", "the service's role")
+	flag.StringVar(&s.Name, "name", "", "the process's name")
+	flag.StringVar(&s.Host, "host", "", "this host's address, one of --hosts")
+	flag.IntVar(&s.Number, "number", 0, "the process's number in its group")
+	flag.Parse()
+	if err := l.Validate(); err != nil {
+		log.Fatal(err)
+	}
+	if err := run(l, s, queue); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// run runs a service until it fails, or its work is done. Only a wide layout needs the queue.
+func run(l layout.Layout, member layout.Service, queue Queue) error {
 	w, err := record.Create(l.Records, record.Start{Process: member.Name, Host: member.Host, Group: member.Group})
 	if err != nil {
 		return err
 	}
-	s := &service{member, l, w}
+	s := &service{member, l, w, queue}
 	motto = "tally"
 	if s.Group != layout.Witness && s.Group != layout.Late {
 		go func() { log.Fatal(s.pulse()) }()
@@ -72,6 +94,14 @@ func Run(l layout.Layout, member layout.Service) error {
 		return runStore(s)
 	case layout.Witness:
 		return runWitness(s)
+	case layout.Broker:
+		return queue.Serve(s.broker(), s.layout.TierHosts())
+	case layout.Sorter:
+		return runSorter(s)
+	case layout.Packer:
+		return runPacker(s)
+	case layout.Ledger:
+		return runLedger(s)
 	case layout.Late:
 		s.pass(uint64(s.Number)*WatchedEvery, []string{s.Name})
 		return nil

@@ -18,6 +18,7 @@ import (
 type gate struct {
 	*service
 	routers peers
+	send    Sender
 }
 
 func runGate(s *service) error {
@@ -25,7 +26,13 @@ func runGate(s *service) error {
 	if err != nil {
 		return err
 	}
-	return http.ListenAndServe(layout.Address(s.Host, layout.GatePort), &gate{s, routers})
+	g := &gate{service: s, routers: routers}
+	if s.layout.Wide {
+		if g.send, err = s.queue.Sender(s.broker()); err != nil {
+			return err
+		}
+	}
+	return http.ListenAndServe(layout.Address(s.Host, layout.GatePort), g)
 }
 
 func (g *gate) ServeHTTP(w http.ResponseWriter, in *http.Request) {
@@ -47,6 +54,10 @@ func (g *gate) handle(ctx context.Context, ticket uint64, r request) (reply, err
 	g.pass(ticket, r.Trail)
 	ctx, cancel := context.WithDeadline(ctx, time.Unix(0, r.Deadline))
 	defer cancel()
+	if r.Mail {
+		err := g.mail(ctx, r)
+		return reply{}, g.blame(ticket, err)
+	}
 	answer, err := g.routers.call(ctx, scatter(r), r)
 	return answer, g.blame(ticket, err)
 }
@@ -94,6 +105,9 @@ func (ro *router) handle(ctx context.Context, ticket uint64, r request) (answer 
 		return answer, ro.blame(ticket, err)
 	}
 	ro.pass(ticket, r.Trail)
+	if r.Linger {
+		ro.linger(ticket, r.Trail)
+	}
 	if ticket%tapEvery == 1 {
 		if err := ro.tap.call(ctx, len(r.Trail)); err != nil {
 			return reply{}, err

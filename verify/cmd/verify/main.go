@@ -24,6 +24,7 @@ import (
 const usage = `usage: verify COMMAND [flags]
 
   local   run everything on this machine, and check the record
+  storm   the same with three coordinators, relays, queues and two faults at once; needs root
   host    run one host's services, beside its agent
   drive   play the engineers, on the first host
   note    record a fault that is injected from outside
@@ -37,7 +38,7 @@ type command func(flags *flag.FlagSet) func(context.Context) error
 
 func main() {
 	commands := map[string]command{
-		"local": runLocal, "host": runHost, "drive": runDrive, "note": runNote, "check": runCheck,
+		"local": runLocal, "storm": runStorm, "host": runHost, "drive": runDrive, "note": runNote, "check": runCheck,
 		"admin": asAdmin(func(a *drive.Admin, args []string) error { a.Do(args...); return nil }),
 		"knock": asAdmin(func(a *drive.Admin, args []string) error { return a.Knock(args[0]) }),
 		"login": asAdmin(func(a *drive.Admin, args []string) error { return a.KnockAsUser(args[0]) }),
