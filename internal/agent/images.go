@@ -30,14 +30,19 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 			reply.Wait = a.governor.Serve(governor.Key{Breakpoint: request.Breakpoint, Revision: intent.Revision, Owner: intent.Owner}, m.PID)
 		}
 		frozen := request.Stop != "" && a.pauses.StopsSoon(m)
+		var moment uint64
 		if frozen {
 			a.arming.AwaitRoots(m)
+			moment, _ = m.Local.Moment() // IsAsAt tells if it has thawed since
 		}
 		switch copied, err := m.CopyCaller(request.Link, copier.Options{Size: request.Size, Frozen: frozen}); {
 		case proc.IsDumpingCore(m.PID):
 			return reply, trap.ErrExited
 		case err == nil:
 			reply.Part = a.partOf(m, copied)
+			if frozen && m.Local.IsAsAt(moment) {
+				reply.View = &hostapi.View{Identity: m.Local.IdentityNow(), Moment: moment, Parked: m.Local.Parked()}
+			}
 		case m.Local.Exited():
 			return reply, trap.ErrExited
 		case errors.Is(err, token.ErrReturned) && request.Stop != "" && !frozen: // the pause may have lapsed, and the reply have come since

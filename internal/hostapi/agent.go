@@ -3,6 +3,7 @@ package hostapi
 import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
@@ -17,7 +18,11 @@ var (
 	Apply = rpc.NewMethod[ApplyRequest, *Inventory]("agent/apply")
 	// Links says where the caller that waits on a link was called from. It needs no symbols.
 	Links = rpc.NewMethod[token.Link, Origin]("agent/links")
-	Set   = rpc.NewMethod[SetRequest, api.None]("agent/set")
+	// FindWaiters is Links for a call and for those above it, as far as its host can follow them by itself.
+	FindWaiters = rpc.NewMethod[token.Link, []token.Waiter]("agent/find-waiters")
+	// ListWaiters lists the calls on which a host's processes wait. It may leave some out.
+	ListWaiters = rpc.NewMethod[api.None, []token.Waiter]("agent/list-waiters")
+	Set         = rpc.NewMethod[SetRequest, api.None]("agent/set")
 )
 
 // ApplyRequest carries the parts of the orders that the agent does not have yet.
@@ -45,6 +50,14 @@ type Start struct {
 type SegmentRequest struct {
 	Start
 	api.Detail
+	// Frozen, if it is set, spares the reader a call of Look.
+	Frozen *FrozenCaller `json:"frozen,omitempty"`
+}
+
+// A FrozenCaller is a View, with an image of the same moment in place of its memory.
+type FrozenCaller struct {
+	View  View         `json:"view"`
+	Image image.Packed `json:"image"`
 }
 
 // An Origin says how a stack goes on above a segment.

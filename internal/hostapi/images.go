@@ -60,6 +60,8 @@ type CopyRequest struct {
 type Copied struct {
 	Part image.Part    `json:"part"`
 	Wait time.Duration `json:"wait,omitempty"`
+	// View, which has no memory, is set if the process was frozen while it was copied.
+	View *View `json:"view,omitempty"`
 }
 
 // A Pass is the image of a thread at a breakpoint, and what to evaluate there.

@@ -3,7 +3,6 @@ package reader
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -21,10 +20,7 @@ type agents struct {
 	byContact map[readerapi.Contact]*agent
 }
 
-type agent struct {
-	client    *rpc.Client
-	roundTrip atomic.Int64 // the shortest so far, or 0
-}
+type agent struct{ client *rpc.Client }
 
 func (t *agents) get(contact readerapi.Contact) (a *agent, isNew bool) {
 	t.mu.Lock()
@@ -69,19 +65,15 @@ func (a *agent) measure() {
 // follow is how many bytes of guesses are worth as much as a round trip to the agent.
 func (a *agent) follow() int {
 	const bytesPerMillisecond, least, most = 16 << 10, 4 << 10, 1 << 20
-	return int(min(max(a.roundTrip.Load()*bytesPerMillisecond/int64(time.Millisecond), least), most))
+	return int(min(max(a.client.RoundTrip()*bytesPerMillisecond/time.Millisecond, least), most))
 }
 
 func call[Request, Reply any](ctx context.Context, a *agent, method rpc.Method[Request, Reply], request Request) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, agentTimeout)
 	defer cancel()
-	began := time.Now()
 	reply, err := method.Call(ctx, a.client, request)
 	if code := rpc.CodeOf(err); code == rpc.Unavailable || code == rpc.Unauthenticated || err != nil && ctx.Err() != nil {
 		return reply, rpc.Errorf(readerapi.HostSilent, "%v", err)
-	}
-	if took, shortest := int64(time.Since(began)), a.roundTrip.Load(); shortest == 0 || took < shortest {
-		a.roundTrip.Store(took)
 	}
 	return reply, err
 }

@@ -112,6 +112,9 @@ const stackFollow = 8
 
 func (r *reader) segment(ctx context.Context, about readerapi.About[hostapi.SegmentRequest]) (api.Segment, error) {
 	request, look := about.Request, hostapi.LookRequest{Start: about.Request.Start}
+	if request.Frozen != nil {
+		return r.frozenCaller(ctx, about.Subject, *request.Frozen, request.Detail)
+	}
 	if request.Locals {
 		look.Follow = stackFollow
 	}
@@ -127,6 +130,20 @@ func (r *reader) segment(ctx context.Context, about readerapi.About[hostapi.Segm
 			segment, err = p.AtLink(request.Link, request.Detail)
 		}
 		label(segment.Frames, about.Subject.Process)
+		return segment, err
+	})
+}
+
+// frozenCaller reads a caller from its image. Unlike a stored one, it asks the host for whatever the image lacks.
+func (r *reader) frozenCaller(ctx context.Context, subject readerapi.Subject, frozen hostapi.FrozenCaller, detail api.Detail) (api.Segment, error) {
+	m, err := frozen.Image.Unpack()
+	if err != nil {
+		return api.Segment{}, err
+	}
+	frozen.View.Objects = &m.Memory
+	return readingView(ctx, r, subject, frozen.View, func(p *inspect.Process, _ hostapi.View) (api.Segment, error) {
+		segment, err := p.AtChain(m.Chain, detail)
+		label(segment.Frames, subject.Process)
 		return segment, err
 	})
 }

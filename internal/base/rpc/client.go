@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 )
 
 // sessionHeader names the prompt or editor on whose behalf a call is made.
@@ -97,6 +98,7 @@ func (e unsentError) Unwrap() error { return e.error }
 func (l *line) call(ctx context.Context, message []byte, path string, reply any) error {
 	buffer := newMessageBuffer()
 	defer reuse(buffer)
+	began := time.Now()
 	answer, err := l.exchange(ctx, message, buffer)
 	if errors.As(err, new(unsentError)) && ctx.Err() == nil {
 		return unsentError{l.unreachable(ctx, err)}
@@ -104,6 +106,7 @@ func (l *line) call(ctx context.Context, message []byte, path string, reply any)
 	if err != nil {
 		return l.unreachable(ctx, err)
 	}
+	l.recent.add(time.Since(began))
 	var status int
 	body, err := decoding.UnmarshalFirst(answer, &status)
 	if err != nil {

@@ -21,6 +21,7 @@ const (
 type line struct {
 	address string
 	config  *tls.Config
+	recent  recentCalls
 
 	mu      sync.Mutex // also for the outbounds' calls
 	current *outbound  // nil, or where the next call goes

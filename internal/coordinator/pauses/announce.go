@@ -46,7 +46,7 @@ func (c *Service) stopFor(host string, intent hostapi.Intent, request hostapi.An
 		}
 		c.Stacks.ExpectStack(host, hit, request, intent.CaptureSize)
 		go func() {
-			c.Stacks.ReadAhead(hit, request.Origin)
+			c.Stacks.ReadAhead(hit)
 			c.Steps.PlanAhead(hit, api.StepOver)
 		}()
 	})

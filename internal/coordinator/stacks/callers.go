@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/stitch"
@@ -15,12 +14,8 @@ import (
 
 // A walk reads each caller of one request once.
 type walk[Part any] struct {
-	hosts *hosts.Table
 	// read asks for the caller that waits on a link, and says how the stack goes on above it.
 	read func(token.Link) (Part, hostapi.Origin)
-
-	// origins, if it is not nil, shares the scout's answers with another walk. It has a func() (hostapi.Origin, error) for each link.
-	origins *sync.Map
 
 	reads sync.Map // of func() (Part, hostapi.Origin), by link
 }
@@ -30,21 +25,9 @@ func (w *walk[Part]) partAt(link token.Link) (Part, hostapi.Origin) {
 	return once.(func() (Part, hostapi.Origin))()
 }
 
-// scout runs up the links alone, and starts to read each caller that it finds. So
-// no read waits for another, at the price of a second call for each.
-func (w *walk[Part]) scout(ctx context.Context, from hostapi.Origin) {
-	stitch.Callers(ctx, from.Outline(), func(ctx context.Context, link token.Link) (api.Segment, error) {
-		go w.partAt(link)
-		ask := sync.OnceValues(func() (hostapi.Origin, error) {
-			return hosts.Ask(ctx, hostapi.Links, w.hosts.Find(uint64(link.Incarnation)), link)
-		})
-		if w.origins != nil {
-			shared, _ := w.origins.LoadOrStore(link, ask)
-			ask = shared.(func() (hostapi.Origin, error))
-		}
-		origin, err := ask()
-		return origin.Outline(), err
-	})
+// follow starts to read each caller that a scout finds, so that no read waits for another.
+func (w *walk[Part]) follow(s *scout) {
+	s.watch(func(link token.Link) { w.partAt(link) })
 }
 
 // callers returns the callers above a segment, innermost first.
@@ -61,15 +44,15 @@ func (w *walk[Part]) callers(ctx context.Context, from hostapi.Origin) (list []P
 }
 
 // readStack reads the stack that begins at a parked hit or a goroutine. It waits for the hosts
-// of that stack to stop, and for no others. The start's origin, if it is known, saves time.
-func (c Scene) readStack(ctx context.Context, start hostapi.Start, known hostapi.Origin, detail api.Detail) ([]api.Frame, error) {
+// of that stack to stop, and for no others.
+func (c Scene) readStack(ctx context.Context, start hostapi.Start, detail api.Detail) ([]api.Frame, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	readAt := func(start hostapi.Start) (api.Segment, error) {
-		return ReadIn(ctx, c, readerapi.Segment, start.Incarnation, hostapi.SegmentRequest{Start: start, Detail: detail})
+		return ReadIn(ctx, c, readerapi.Segment, start.Incarnation, hostapi.SegmentRequest{Start: start, Detail: detail, Frozen: c.copies.await(ctx, start.Link)})
 	}
 	var failures sync.Map // by link, of a snapshot's reader, which is no gap in the snapshot
-	w := &walk[api.Segment]{hosts: c.Hosts, origins: c.origins, read: func(link token.Link) (api.Segment, hostapi.Origin) {
+	w := &walk[api.Segment]{read: func(link token.Link) (api.Segment, hostapi.Origin) {
 		segment, isKnown := c.knownCaller(link)
 		if isKnown {
 			return segment, hostapi.Origin{}
@@ -85,9 +68,12 @@ func (c Scene) readStack(ctx context.Context, start hostapi.Start, known hostapi
 		}
 		return segment, hostapi.Origin{}
 	}}
-	if c.Kept == nil {
-		go w.scout(ctx, known)
-	} else if start == c.start() {
+	scout := c.newScout(ctx)
+	if c.copies != nil {
+		scout = c.copies.scout
+	}
+	w.follow(scout)
+	if c.Kept != nil && start == c.start() {
 		const mostAtOnce = 64 // a saved file may list any number
 		for _, link := range c.Moment.Callers[:min(len(c.Moment.Callers), mostAtOnce)] {
 			go w.partAt(link)
@@ -98,8 +84,8 @@ func (c Scene) readStack(ctx context.Context, start hostapi.Start, known hostapi
 		return nil, err
 	}
 	_, isKnown := c.knownCaller(first.Caller)
-	if c.Kept == nil && first.Caller != known.Caller && !isKnown {
-		go w.scout(ctx, hostapi.Origin{Caller: first.Caller, Above: first.Above})
+	if c.Kept == nil && !isKnown {
+		scout.climb(hostapi.Origin{Caller: first.Caller, Above: first.Above})
 	}
 	var failure atomic.Pointer[error] // of a caller that is on the stack
 	frames := stitch.Stack(ctx, first, func(_ context.Context, link token.Link) (api.Segment, error) {

@@ -105,10 +105,8 @@ func (f *Fresh) takeCopying(request hostapi.CallersRequest, host string) (w *wal
 func (c *Service) ExpectStack(host string, stop *Stop, announced hostapi.Announcement, captureSize int) {
 	record := announced.Hit
 	s := c.Fresh.expect(record.ID, host)
-	copying := c.copyingWalk(c.Ctx, hostapi.Purpose{Breakpoint: record.Breakpoint, Size: max(image.StopSize, captureSize), Stop: record.ID})
-	copying.origins = &stop.origins
-	go copying.scout(c.Ctx, announced.Origin)
-	s.edit(func() { s.record, s.copying = record, copying })
+	stop.copies = c.beginCopies(announced.Origin, hostapi.Purpose{Breakpoint: record.Breakpoint, Size: max(image.StopSize, captureSize), Stop: record.ID})
+	s.edit(func() { s.record, s.copying = record, stop.copies.walk })
 	c.Hits.KeepSoon(host, record, func(err error) { s.edit(func() { s.listed, s.refused = err == nil, err != nil }) })
 	go func() {
 		for wasParked := true; wasParked && c.Ctx.Err() == nil; notify.Sleep(c.Ctx, reportPatience) {

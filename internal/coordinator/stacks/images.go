@@ -35,7 +35,9 @@ func (c *Service) CopyCallers(ctx context.Context, request hostapi.CallersReques
 	w := c.Fresh.takeCopying(request, asking.Name)
 	if w == nil {
 		w = c.copyingWalk(ctx, request.Purpose)
-		go w.scout(ctx, request.Origin)
+		scout := c.newScout(ctx)
+		w.follow(scout)
+		scout.climb(request.Origin)
 	}
 	var list hostapi.CallerList
 	for _, copied := range w.callers(ctx, request.Origin) {
@@ -47,9 +49,46 @@ func (c *Service) CopyCallers(ctx context.Context, request hostapi.CallersReques
 	return list, nil
 }
 
+// stopCopies are the images of a stop's callers. Each is fetched once, and serves both to store the stack and to read it.
+type stopCopies struct {
+	scout *scout
+	walk  *walk[hostapi.Copied]
+}
+
+func (c *Service) beginCopies(from hostapi.Origin, purpose hostapi.Purpose) *stopCopies {
+	copies := &stopCopies{c.newScout(c.Ctx), c.copyingWalk(c.Ctx, purpose)}
+	copies.walk.follow(copies.scout)
+	copies.scout.climb(from)
+	if !from.Above.IsZero() {
+		c.listWaiters(c.Ctx, copies.scout)
+	}
+	return copies
+}
+
+// await returns the copy of a caller, or nil if a reader must ask its host.
+func (s *stopCopies) await(ctx context.Context, link token.Link) *hostapi.FrozenCaller {
+	if s == nil || link.IsZero() {
+		return nil
+	}
+	done := make(chan hostapi.Copied, 1)
+	go func() {
+		copied, _ := s.walk.partAt(link)
+		done <- copied
+	}()
+	select {
+	case copied := <-done:
+		if copied.View != nil && copied.Part.Image != nil {
+			return &hostapi.FrozenCaller{View: *copied.View, Image: copied.Part.Image}
+		}
+	case <-time.After(copyPatience / 8): // a slow host must not be waited for twice
+	case <-ctx.Done():
+	}
+	return nil
+}
+
 func (c *Service) copyingWalk(ctx context.Context, purpose hostapi.Purpose) *walk[hostapi.Copied] {
 	var size atomic.Int64
-	return &walk[hostapi.Copied]{hosts: c.Hosts, read: func(link token.Link) (hostapi.Copied, hostapi.Origin) {
+	return &walk[hostapi.Copied]{read: func(link token.Link) (hostapi.Copied, hostapi.Origin) {
 		ctx, cancel := context.WithTimeout(ctx, copyPatience)
 		defer cancel()
 		process := c.Hosts.Find(uint64(link.Incarnation))

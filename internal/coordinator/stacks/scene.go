@@ -48,7 +48,7 @@ type Scene struct {
 	standstill uint64
 	// knownCallers, if it is not nil, has the api.Segment of those that need no reading, by link, and gets the others.
 	knownCallers *sync.Map
-	origins      *sync.Map // see walk
+	copies       *stopCopies // nil but for the first reading of a stop
 }
 
 func (c *Service) liveScene() Scene { return Scene{Service: c, standstill: c.Floor.Standstill()} }
@@ -311,10 +311,10 @@ var errNotKept = rpc.Errorf(rpc.NotFound, "that process is not in this snapshot"
 // KeptStack reads the stack of a snapshot's hit. Every expression needs its frames, so those are remembered.
 func (s Scene) KeptStack(ctx context.Context, detail api.Detail) (frames []api.Frame, err error) {
 	if detail.Locals {
-		return s.readStack(ctx, s.start(), hostapi.Origin{}, detail)
+		return s.readStack(ctx, s.start(), detail)
 	}
 	return s.keptFrames.Get(fmt.Sprint(s.Kept.Name, s.Moment.Hit.ID, s.early == nil), func() ([]api.Frame, error) {
-		return s.readStack(s.Ctx, s.start(), hostapi.Origin{}, detail)
+		return s.readStack(s.Ctx, s.start(), detail)
 	})
 }
 

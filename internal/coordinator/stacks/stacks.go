@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/memo"
@@ -47,10 +49,11 @@ type Service struct {
 	Floor     *floor.Floor
 	Reach     *reach.Service
 
-	Fresh      Fresh
-	keptFrames memo.Cache[[]api.Frame]
-	credit     readers.Credit
-	roots      memo.Cache[image.Roots] // by build
+	Fresh       Fresh
+	keptFrames  memo.Cache[[]api.Frame]
+	lastListing atomic.Pointer[time.Time] // see listWaiters
+	credit      readers.Credit
+	roots       memo.Cache[image.Roots] // by build
 }
 
 func (c *Service) GetStack(ctx context.Context, request api.StackRequest) (api.Stack, error) {
@@ -106,7 +109,7 @@ func (c *Service) stack(ctx context.Context, request api.StackRequest) (r record
 	}
 	hit.seen.Store(true)
 	if r.Hit, r.Live = hit.describe(), true; request.Locals && request.Library {
-		r.Frames, err = r.in.readStack(ctx, hit.At, hostapi.Origin{}, request.Detail)
+		r.Frames, err = r.in.readStack(ctx, hit.At, request.Detail)
 	} else {
 		r.Frames, err = c.liveFrames(ctx, hit)
 	}
@@ -158,7 +161,7 @@ func (c *Service) goroutineStack(ctx context.Context, request api.StackRequest) 
 	if request.Goroutine == 0 {
 		return r, rpc.Errorf(rpc.Invalid, "say which goroutine of %s with --goroutine; `lull goroutines` lists them", process.Name)
 	}
-	r.Frames, err = r.in.readStack(ctx, hostapi.Start{Incarnation: process.Incarnation, Goroutine: request.Goroutine}, hostapi.Origin{}, request.Detail)
+	r.Frames, err = r.in.readStack(ctx, hostapi.Start{Incarnation: process.Incarnation, Goroutine: request.Goroutine}, request.Detail)
 	r.Opening = stitch.OwnFrame(r.Frames)
 	return r, err
 }

@@ -31,7 +31,7 @@ type Stop struct {
 	// callers has the api.Segment of each that has been read, with variables, by link. It is replaced if they must be read again.
 	callers atomic.Pointer[sync.Map]
 	reading singleflight.Group
-	origins sync.Map // see walk
+	copies  *stopCopies // from ExpectStack, for ReadAhead
 }
 
 func NewStoppedHit(hit api.Hit, at hostapi.Start) *Stop {
@@ -74,7 +74,7 @@ func (s *Stop) describe() *api.Hit {
 }
 
 // ReadAhead reads a hit's stack as the fleet stops, so that it is ready when asked for.
-func (c *Service) ReadAhead(hit *Stop, origin hostapi.Origin) {
+func (c *Service) ReadAhead(hit *Stop) {
 	defer close(hit.Recorded)
 	if shown, _ := c.parkedHits(); shown != nil && shown != hit { // someone is waiting for that one
 		const headStart = 100 * time.Millisecond
@@ -83,17 +83,21 @@ func (c *Service) ReadAhead(hit *Stop, origin hostapi.Origin) {
 		case <-time.After(headStart):
 		}
 	}
-	_, _ = c.readStop(c.Ctx, hit, origin) // whoever asks for it gets any error
+	_, _ = c.readStop(c.Ctx, hit, hit.copies) // whoever asks for it gets any error
+	hit.copies = nil
 }
 
 // readStop reads a parked hit's stack, and keeps it until something changes.
-func (c *Service) readStop(ctx context.Context, hit *Stop, origin hostapi.Origin) ([]api.Frame, error) {
+func (c *Service) readStop(ctx context.Context, hit *Stop, copies *stopCopies) ([]api.Frame, error) {
 	kept, in := hit.frames.Load(), c.liveScene()
-	in.knownCallers, in.origins = hit.callers.Load(), &hit.origins
+	in.knownCallers = hit.callers.Load()
+	if kept == nil { // nothing has changed since the copies began
+		in.copies = copies
+	}
 	if c.parked(hit.ID) != hit {
 		return nil, errMovedOn
 	}
-	frames, err := in.readStack(ctx, hit.At, origin, api.Detail{Locals: true})
+	frames, err := in.readStack(ctx, hit.At, api.Detail{Locals: true})
 	if err == nil && !slices.ContainsFunc(frames, isUnreachable) {
 		hit.frames.CompareAndSwap(kept, &frames)
 	}
@@ -109,7 +113,7 @@ func (c *Service) liveFrames(ctx context.Context, hit *Stop) ([]api.Frame, error
 	// Calls share a reading only if nothing has changed between them.
 	reading := hit.reading.DoChan(fmt.Sprintf("%p %d", kept, c.Floor.Standstill()), func() (any, error) {
 		defer runtime.KeepAlive(kept)
-		return c.readStop(c.Ctx, hit, hostapi.Origin{})
+		return c.readStop(c.Ctx, hit, nil)
 	})
 	select {
 	case read := <-reading:

@@ -39,7 +39,21 @@ func (p *Process) AtGoroutine(id int64, detail api.Detail) (segment api.Segment,
 // AtLink returns the segment that starts at the goroutine that waits on a call.
 // If none does, the segment is one gap.
 func (p *Process) AtLink(link token.Link, detail api.Detail) (api.Segment, error) {
-	switch segment, err := p.readCaller(link, detail); {
+	chain, err := p.resolveLink(link)
+	if err != nil {
+		return orGap(api.Segment{}, err)
+	}
+	return p.AtChain(chain, detail)
+}
+
+// AtChain is AtLink for a call that has been resolved at this moment.
+func (p *Process) AtChain(chain token.Chain, detail api.Detail) (api.Segment, error) {
+	return orGap(p.readCaller(chain, detail))
+}
+
+// orGap turns the errors that say why there is no caller into gaps.
+func orGap(segment api.Segment, err error) (api.Segment, error) {
+	switch {
 	case errors.Is(err, token.ErrReturned), errors.As(err, new(stack.NoGoroutineError)):
 		return api.Segment{Frames: []api.Frame{{Gap: api.GapReturned}}}, nil
 	case errors.Is(err, token.ErrShared), errors.Is(err, token.ErrNotWoven):
@@ -58,11 +72,7 @@ func (p *Process) resolveLink(link token.Link) (token.Chain, error) {
 	return records.Resolve(link)
 }
 
-func (p *Process) readCaller(link token.Link, detail api.Detail) (api.Segment, error) {
-	chain, err := p.resolveLink(link)
-	if err != nil {
-		return api.Segment{}, err
-	}
+func (p *Process) readCaller(chain token.Chain, detail api.Detail) (_ api.Segment, err error) {
 	var frames []api.Frame
 	if chain.Sent != nil {
 		frames, err = p.sentFrames(chain.Sent)
