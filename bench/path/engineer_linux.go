@@ -31,7 +31,7 @@ const (
 )
 
 const (
-	// settleTime is the fleet's age at the first breakpoint, and the time after it.
+	// settleTime is the fleet's usual age at the first breakpoint, and the time after it.
 	settleTime = 3 * time.Second
 	// thinkTime is between two commands in a pause, and runTime between a pause and the next request.
 	thinkTime = 30 * time.Millisecond
@@ -86,12 +86,12 @@ func (e *engineer) expect(holds bool, format string, args ...any) {
 	}
 }
 
-func (e *engineer) work(repeats int) {
+func (e *engineer) work(repeats int, age time.Duration) {
 	e.name, e.order = call(e, api.WhoAmI, api.None{}).Name, firstOrder
 	for range repeats {
 		e.withRequest(func(time.Time) {})
 	}
-	e.rest(settleTime)
+	e.rest(age)
 	began := time.Now()
 	call(e, api.Break, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Mine: true})
 	e.times.add(firstBreakpoint, began)

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"syscall"
 	"text/tabwriter"
+	"time"
 
 	"lull.example/lull/bench/stage"
 	"lull.example/lull/internal/fleettest"
@@ -32,6 +33,7 @@ func main() {
 	fleets := flag.String("fleet", "near,far", "the `kinds` of fleet, with commas")
 	hosts := flag.Int("hosts", 0, "how many agents run services (default: 3, or 5 if far)")
 	repeats := flag.Int("repeats", 12, "how many times to measure each wait; its 99th percentile needs 100")
+	age := flag.Duration("age", settleTime, "the fleet's age at its first breakpoint; after a minute, its builds have been prepared")
 	flag.Parse()
 	if flag.NArg() > 0 || *repeats < 1 {
 		log.Fatal("give at least one repeat, and no arguments: see -h")
@@ -44,7 +46,7 @@ func main() {
 		o.Shape = shape
 		o.Hosts = cmp.Or(*hosts, shape.Hosts)
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-		err := run(ctx, kind, o, *repeats)
+		err := run(ctx, kind, o, *repeats, *age)
 		stop()
 		if err != nil {
 			log.Fatal(err)
@@ -52,11 +54,11 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, kind string, o stage.Options, repeats int) error {
+func run(ctx context.Context, kind string, o stage.Options, repeats int, age time.Duration) error {
 	return stage.Run(ctx, o, func(s *stage.Stage) error {
 		e := &engineer{ctx: ctx, stage: s, times: samples{}}
 		began := fleettest.Now()
-		e.work(repeats)
+		e.work(repeats, age)
 		if e.err != nil {
 			return e.err
 		}

@@ -111,11 +111,16 @@ func (a *host) brakeToArm(added []hostapi.Intent) (release func()) {
 
 // sendBuild sends a part of a binary. With the loading of its symbols, that takes more than a full host has to spare.
 func (a *agent) sendBuild(ctx context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
-	if request.Offset == 0 {
+	if request.IsSlow {
+		return a.binaries.Part(ctx, request)
+	}
+	if request.Offset == 0 || request.Rushes {
 		time.AfterFunc(startingTime, a.brakeSoon(brake.SendingBuild))
 	}
 	a.governor.Sending()
-	return a.binaries.Part(ctx, request)
+	part, err := a.binaries.Part(ctx, request)
+	part.IdleCores = a.governor.IdleCores()
+	return part, err
 }
 
 // awaitTurnToStart waits out any pause. Processes that were started at any time in

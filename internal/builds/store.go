@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/target"
@@ -80,14 +82,32 @@ func (s *Store) Put(id target.BuildID, fill func(*os.File) error) error {
 	if err := fill(file.File); err != nil {
 		return err
 	}
-	if err := verify(id, file); err != nil {
+	var sum string
+	var checks errgroup.Group
+	checks.Go(func() error { return verify(id, file) })
+	checks.Go(func() (err error) {
+		sum, err = checksum(file)
 		return err
-	}
-	sum, err := checksum(file)
+	})
+	err = checks.Wait()
 	if err != nil {
 		return err
 	}
-	return file.Publish(filepath.Join(s.dir, string(id)+sum))
+	path := filepath.Join(s.dir, string(id)+sum)
+	err = file.Publish(path)
+	if err == nil {
+		s.noteSum(path, sum)
+	}
+	return err
+}
+
+// noteSum spares Get a second reading of a file that has just been written.
+func (s *Store) noteSum(path, sum string) {
+	file, err := os.Open(path)
+	if err == nil {
+		defer file.Close()
+		_, _ = s.sums.OfFile(file, func(io.ReaderAt) (string, error) { return sum, nil })
+	}
 }
 
 // Sync puts a build on the disk, or fails as Get does. If Prune is by now told that it is needed, it stays there.

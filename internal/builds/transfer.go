@@ -16,6 +16,9 @@ import (
 // MaxSize is the most bytes in a binary.
 const MaxSize = 4 << 30
 
+// SlowBytesPerSecond is the pace of a build that nobody waits for. It takes about a hundredth of a core on each side.
+const SlowBytesPerSecond = 4 << 20
+
 // partsInFlight keeps a far host's link busy.
 const partsInFlight = 8
 
@@ -34,8 +37,11 @@ func Part(file *os.File, offset int64) (hostapi.BuildPart, error) {
 	return hostapi.BuildPart{Size: info.Size(), Data: data[:n]}, err
 }
 
+// A Getter returns a part of a binary.
+type Getter func(context.Context, hostapi.BuildRequest) (hostapi.BuildPart, error)
+
 // Fetch copies a build into a file.
-func Fetch(ctx context.Context, id target.BuildID, into *os.File, get func(context.Context, hostapi.BuildRequest) (hostapi.BuildPart, error)) error {
+func Fetch(ctx context.Context, id target.BuildID, into *os.File, get Getter) error {
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.SetLimit(partsInFlight)
 	copyPart := func(offset int64) (size int64, err error) {

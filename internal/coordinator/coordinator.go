@@ -124,6 +124,7 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 	background.Go(func() { c.keepHouse(running, c.recovery.KeepBlobs) })
 	background.Go(func() { c.pauses.GuardStops(ctx, db) })
 	background.Go(func() { c.briefReaders(running) })
+	background.Go(func() { c.readers.PrepareAhead(running) })
 	if config.Reader != nil {
 		background.Go(func() { c.readers.KeepChild(running, config.Home, config.Reader) })
 	}

@@ -86,12 +86,18 @@ const BuildPartBytes = 256 << 10
 type BuildRequest struct {
 	Build  target.BuildID `json:"build"`
 	Offset int64          `json:"offset"`
+	// IsSlow says that nobody waits for the build, so its parts come too seldom to need the brake.
+	IsSlow bool `json:"is_slow,omitempty"`
+	// Rushes says that the parts come at full speed from this one on.
+	Rushes bool `json:"rushes,omitempty"`
 }
 
 // A BuildPart answers a BuildRequest.
 type BuildPart struct {
 	Size int64  `json:"size"` // of the whole
 	Data []byte `json:"data"`
+	// IdleCores is how many its host has to spare.
+	IdleCores float64 `json:"idle_cores,omitempty"`
 }
 
 // PlanCommand is the subcommand of lull that is an agent's own reader. It gets

@@ -17,6 +17,7 @@ import (
 )
 
 func (r *reader) plans(ctx context.Context, about readerapi.About[[]hostapi.Goal]) ([]hostapi.Plan, error) {
+	go r.prepareForHits(target.BuildID(about.Subject.Build))
 	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) ([]hostapi.Plan, error) { return plansOf(p, about.Request), nil })
 }
 

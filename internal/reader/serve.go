@@ -19,6 +19,7 @@ func (r *reader) routes() http.Handler {
 	mux := http.NewServeMux()
 	const limit = hostapi.MaxRequestBytes
 	readerapi.Ping.Handle(mux, limit, r.guard, func(context.Context, api.None) (api.None, error) { return api.None{}, nil })
+	readerapi.Prepare.Handle(mux, limit, r.guard, r.prepare)
 	readerapi.Plans.Handle(mux, limit, r.guard, r.plans)
 	readerapi.Segment.Handle(mux, limit, r.guard, r.segment)
 	readerapi.Locals.Handle(mux, limit, r.guard, r.locals)

@@ -36,8 +36,9 @@ type shelf struct {
 type shelved struct {
 	opened chan struct{} // closed once Build or err is set
 	*inspect.Build
-	err  error
-	used time.Time // guarded by shelf.mu
+	err       error
+	preparing sync.Once // see prepareForHits
+	used      time.Time // guarded by shelf.mu
 }
 
 func newShelf(ctx context.Context, coordinator *rpc.Client, dir string) *shelf {
@@ -100,7 +101,7 @@ func (s *shelf) fetch(id target.BuildID) (*os.File, error) {
 	})
 }
 
-// keep names the builds that run. None is fetched or loaded until it is used, but once it is, it stays.
+// keep names the builds that run. Once one of them is loaded, it stays.
 func (s *shelf) keep(running []target.BuildID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -29,6 +29,7 @@ var (
 // Calls from the coordinator to a reader.
 var (
 	Ping       = rpc.NewMethod[api.None, api.None]("reader/ping")
+	Prepare    = rpc.NewMethod[target.BuildID, api.None]("reader/prepare")
 	Plans      = rpc.NewMethod[About[[]hostapi.Goal], []hostapi.Plan]("reader/plans")
 	Segment    = rpc.NewMethod[About[hostapi.SegmentRequest], api.Segment]("reader/segment")
 	Locals     = rpc.NewMethod[About[api.Place], api.VariableList]("reader/locals")

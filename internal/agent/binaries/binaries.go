@@ -2,6 +2,7 @@
 package binaries
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/notify"
@@ -30,7 +32,13 @@ type Keeper struct {
 	needed  func() ([]string, error)
 
 	kept   atomic.Pointer[[]target.BuildID]
-	copies sync.Map // by target.BuildID: a channel that is closed once the copy is made
+	copies sync.Map // by target.BuildID: a *copying
+}
+
+// A copying is a binary on its way to the store.
+type copying struct {
+	done  chan struct{} // closed once the copy is made
+	hurry context.CancelFunc
 }
 
 // Open takes up the copies in a folder. It calls changed when Kept has, and needed for the builds that stored hits need.
@@ -66,7 +74,9 @@ func (k *Keeper) Part(ctx context.Context, request hostapi.BuildRequest) (hostap
 		if m.Local.Exited() { // so the file may have been written to
 			continue
 		}
-		if request.Offset+hostapi.BuildPartBytes >= part.Size {
+		if request.IsSlow && request.Offset == 0 {
+			k.keepSlowly(m.Local)
+		} else if !request.IsSlow && request.Offset+hostapi.BuildPartBytes >= part.Size {
 			k.KeepSoon(m.Local)
 		}
 		return part, err
@@ -80,23 +90,27 @@ func (k *Keeper) Part(ctx context.Context, request hostapi.BuildRequest) (hostap
 }
 
 // KeepSoon copies a process's binary in the background, unless there is a copy. The process may end as soon as it returns.
-func (k *Keeper) KeepSoon(p *target.Local) {
-	id, done := p.Identity().Build, make(chan struct{})
-	if _, begun := k.copies.LoadOrStore(id, done); begun {
-		return
+func (k *Keeper) KeepSoon(p *target.Local) { k.keepSlowly(p).hurry() }
+
+func (k *Keeper) keepSlowly(p *target.Local) *copying {
+	slow, hurry := context.WithCancel(context.Background())
+	id, c := p.Identity().Build, &copying{make(chan struct{}), hurry}
+	if earlier, begun := k.copies.LoadOrStore(id, c); begun {
+		return earlier.(*copying)
 	}
 	binary, err := pin(p)
 	go func() {
-		defer close(done)
+		defer close(c.done)
 		if err == nil {
 			defer binary.Close()
-			err = k.copy(id, binary)
+			err = k.copy(slow, id, binary)
 		}
 		if err != nil {
 			k.copies.Delete(id)
 			slog.Info("cannot keep a copy of a build", "error", err)
 		}
 	}()
+	return c
 }
 
 // Keep is KeepSoon, and waits for the copy.
@@ -106,8 +120,9 @@ func (k *Keeper) Keep(p *target.Local) {
 }
 
 func (k *Keeper) awaitCopy(ctx context.Context, id target.BuildID) {
-	if done, begun := k.copies.Load(id); begun {
-		_ = notify.Await(ctx, done.(chan struct{})) // the store then has it or not
+	if c, begun := k.copies.Load(id); begun {
+		c.(*copying).hurry()
+		_ = notify.Await(ctx, c.(*copying).done) // the store then has it or not
 	}
 }
 
@@ -132,12 +147,29 @@ func pin(p *target.Local) (pinned, error) {
 	return pinned{file, was}, err
 }
 
-func (k *Keeper) copy(id target.BuildID, binary pinned) error {
+// trickle copies a file at a slow pace until ctx ends, and then at full speed. Meanwhile it
+// syncs each piece, since one large sync could delay the services' own.
+func trickle(slow context.Context, to, from *os.File) error {
+	const bytesPerSecond, piecesPerSecond = 2 * builds.SlowBytesPerSecond, 4 // so that it ends before the coordinator's copy does
+	for ; slow.Err() == nil; notify.Sleep(slow, time.Second/piecesPerSecond) {
+		_, err := io.CopyN(to, from, bytesPerSecond/piecesPerSecond)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err = cmp.Or(err, to.Sync()); err != nil {
+			return err
+		}
+	}
+	_, err := io.Copy(to, from)
+	return err
+}
+
+func (k *Keeper) copy(slow context.Context, id target.BuildID, binary pinned) error {
 	if file, err := k.store.Get(id); err == nil {
 		return file.Close()
 	}
 	err := k.store.Put(id, func(copied *os.File) error {
-		if _, err := io.Copy(copied, binary.File); err != nil {
+		if err := trickle(slow, copied, binary.File); err != nil {
 			return err
 		}
 		now, err := binary.Stat()

@@ -91,6 +91,14 @@ func (g *Governor) StaysFull() bool {
 	return g.brake.Settled(g.meter.Now()).IsFull()
 }
 
+// IdleCores returns how many the agent could use, and no service needs.
+func (g *Governor) IdleCores() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	load := g.brake.Load()
+	return min(load.Idle(), load.Limit-1)
+}
+
 // payers shares out the agent's recent work among the users who caused the most. Each has
 // a breakpoint if that alone made over half of their part. The caller has the lock.
 func (g *Governor) payers() (payers []hostapi.Payer) {

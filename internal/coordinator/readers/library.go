@@ -1,6 +1,7 @@
 package readers
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -12,7 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/builds"
@@ -23,8 +23,6 @@ import (
 const (
 	// spareBytes is the room for builds that nothing needs, in case they run again.
 	spareBytes = 1 << 30
-	// fetchBytesPerSecond keeps the host that sends a build to about a fifth of a core.
-	fetchBytesPerSecond = 200 << 20
 	// memory is how long a host is taken to have a build, with no word of it.
 	memory = time.Minute
 	// fetchAgain is the time between attempts at a build that stored hits need.
@@ -45,6 +43,8 @@ type Library struct {
 	pruned  time.Time
 	stored  map[target.BuildID]bool      // at the last census
 	wanted  map[target.BuildID]time.Time // when a fetch for stored hits last began
+	awaited map[target.BuildID]int       // counts the calls that wait for each
+	slow    *slowFetch                   // the latest
 	synced  sync.Map                     // of target.BuildID
 }
 
@@ -61,6 +61,8 @@ type holding struct {
 	at     time.Time
 	// sightings counts the censuses in a row at which it ran.
 	sightings int
+	since     time.Time // the first of those
+	members   int       // that ran it at the last
 }
 
 // Offer says that an agent has a build, which a census may not show yet.
@@ -86,7 +88,7 @@ func (l *Library) follow(census Census) (ready []target.BuildID) {
 		}
 	}
 	for build, agents := range census.Running {
-		h := holding{slices.Concat(agents, census.Kept[build]), now, l.holders[build].sightings + 1}
+		h := holding{slices.Concat(agents, census.Kept[build]), now, l.holders[build].sightings + 1, cmp.Or(l.holders[build].since, now), len(agents)}
 		if l.holders[build] = h; h.sightings > 1 {
 			ready = append(ready, build)
 		}
@@ -189,6 +191,11 @@ func isLocal(err error) bool { return errors.As(err, new(*os.PathError)) }
 
 // FindBuild serves readerapi.FindBuild.
 func (l *Library) FindBuild(ctx context.Context, build target.BuildID) (string, error) {
+	defer l.hurry(build)()
+	return l.awaitFetch(ctx, build)
+}
+
+func (l *Library) awaitFetch(ctx context.Context, build target.BuildID) (path string, _ error) {
 	select {
 	case <-ctx.Done():
 		return "", ctx.Err()
@@ -208,13 +215,11 @@ func (l *Library) fetch(build target.BuildID) (path string, err error) {
 	file, err := l.store.Get(build)
 	if err != nil {
 		l.synced.Delete(build)
-		pace := rate.NewLimiter(fetchBytesPerSecond, hostapi.BuildPartBytes)
 		if err := l.fromHolders(build, func(agent *rpc.Client) error {
 			return l.store.Put(build, func(file *os.File) error {
-				return builds.Fetch(l.ctx, build, file, func(ctx context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
-					_ = pace.WaitN(ctx, hostapi.BuildPartBytes) // the call sees the end of ctx
+				return builds.Fetch(l.ctx, build, file, l.paced(build, func(ctx context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
 					return hostapi.GetBuild.Call(ctx, agent, request)
-				})
+				}))
 			})
 		}); err != nil {
 			return "", err

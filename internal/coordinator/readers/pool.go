@@ -46,7 +46,7 @@ type reader struct {
 
 // New returns a pool with no readers, which keeps binaries in a store.
 func New(ctx context.Context, store *builds.Store, census func() Census) *Pool {
-	return &Pool{Library: &Library{ctx: ctx, store: store, census: census, holders: map[target.BuildID]holding{}, wanted: map[target.BuildID]time.Time{}}}
+	return &Pool{Library: &Library{ctx: ctx, store: store, census: census, holders: map[target.BuildID]holding{}, wanted: map[target.BuildID]time.Time{}, awaited: map[target.BuildID]int{}}}
 }
 
 // Join serves readerapi.Join, for a call from a network address.

@@ -30,12 +30,12 @@ func (b *Build) Roots() (_ image.Roots, err error) {
 	var units errgroup.Group
 	units.SetLimit(runtime.GOMAXPROCS(0))
 	for _, unit := range s.table.Units() {
-		if unit.Module.Index != 0 || !s.libraries.OwnsPackage(unit.Path) {
+		if !s.hasRoots(unit) {
 			continue
 		}
 		units.Go(func() (err error) {
 			defer recoverInto(&err)
-			found := s.rootsIn(unit)
+			found := s.rootsOf(unit)
 			adding.Lock()
 			defer adding.Unlock()
 			maps.Copy(roots.Frames, found)
@@ -48,6 +48,18 @@ func (b *Build) Roots() (_ image.Roots, err error) {
 	}
 	roots.Globals = s.globalsForCalls()
 	return roots, nil
+}
+
+func (s *tables) hasRoots(unit *symbols.Unit) bool {
+	return unit.Module.Index == 0 && s.libraries.OwnsPackage(unit.Path)
+}
+
+// rootsOf returns those of a unit's functions, by address. They must not be changed.
+func (s *tables) rootsOf(unit *symbols.Unit) map[uint64][]image.Root {
+	if !s.hasRoots(unit) {
+		return nil
+	}
+	return s.roots.Get(unit, func() map[uint64][]image.Root { return s.rootsIn(unit) })
 }
 
 func (s *tables) rootsIn(unit *symbols.Unit) map[uint64][]image.Root {

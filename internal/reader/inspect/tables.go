@@ -8,6 +8,7 @@ import (
 
 	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/base/memo"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/reader/locations"
 	"lull.example/lull/internal/reader/machine"
 	"lull.example/lull/internal/reader/memory"
@@ -32,6 +33,7 @@ type tables struct {
 	names     names
 	shown     values.Types
 	stackMaps memo.Map[uint64, *stackMap] // see stackMapAt
+	roots     memo.Map[*symbols.Unit, map[uint64][]image.Root]
 	resolved  memo.Map[resolveKey, *Location]
 }
 
