@@ -3,19 +3,43 @@ package requests
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/base/notify"
 )
 
 var (
 	processes = flag.Int("processes", 600, "the size of BenchmarkRequests' fleet")
 	stuckEach = flag.Int("stuck", 1, "how many requests that never end enter at each process")
+	rate      = flag.Int("rate", 2000, "how many other requests enter the fleet each second")
 )
 
-// BenchmarkRequests times the whole command, on ten hosts. Each stuck request is three services deep.
+// loadEvenly sends so many short requests a second, spread over all desks, until the benchmark ends. It counts the answers.
+func (o *office) loadEvenly(rate int) *atomic.Int64 {
+	ctx, served := o.T.Context(), new(atomic.Int64)
+	if rate == 0 {
+		return served
+	}
+	period := time.Duration(len(o.desks)) * time.Second / time.Duration(rate)
+	for desk := range o.desks {
+		go func() {
+			notify.Sleep(ctx, rand.N(period))
+			for ticks := time.Tick(period); ctx.Err() == nil; <-ticks {
+				if o.get(ctx, desk, "/via/via/blue/") == nil {
+					served.Add(1)
+				}
+			}
+		}()
+	}
+	return served
+}
+
+// BenchmarkRequests times the whole command, on ten hosts. Each request is three services deep.
 func BenchmarkRequests(b *testing.B) {
 	var names []string
 	for i := range *processes {
@@ -25,6 +49,7 @@ func BenchmarkRequests(b *testing.B) {
 	for i := range stuck {
 		go func() { _ = o.get(b.Context(), i%len(names), "/via/via/stuck/") }()
 	}
+	served := o.loadEvenly(*rate)
 	began := time.Now()
 	o.list()
 	first := time.Since(began)
@@ -47,6 +72,7 @@ func BenchmarkRequests(b *testing.B) {
 		times = append(times, time.Since(began))
 	}
 	slices.Sort(times)
+	b.ReportMetric(float64(served.Load())/time.Since(began).Seconds(), "served/s")
 	b.ReportMetric(first.Seconds()*1000, "first-ms")
 	b.ReportMetric(times[len(times)/2].Seconds()*1000, "median-ms")
 	b.ReportMetric(slices.Max(times).Seconds()*1000, "worst-ms")

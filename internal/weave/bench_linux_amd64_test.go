@@ -36,22 +36,38 @@ var wanted = flag.Bool("wanted", false, "give every message a token in Benchmark
 
 var selectors = flag.Int("selectors", 0, "test each request against so many selectors, of which none picks it")
 
-func compareBuilds(b *testing.B, module, program string, protocols ...string) {
+var mine = flag.Int("mine", 0, "have so many --mine breakpoints wait for other requests")
+
+var layouts = flag.Int("layouts", 1, "link each build in so many orders, since one order alone can be 2% off")
+
+// buildThree returns the plain build, the woven one and the control. Layout 0 is the usual order of functions.
+func buildThree(b *testing.B, module, program string, layout int) (programs [3]string) {
 	// The control has a file of its own, since processes that share one also share the CPU's caches.
-	buildPlain := func() string {
-		path := filepath.Join(b.TempDir(), "plain")
-		if out, err := exec.Command("go", "build", "-C", module, "-o", path, program).CombinedOutput(); err != nil {
-			b.Fatalf("%v: %s", err, out)
-		}
-		return path
+	for i, name := range []string{"plain", "woven", "control"} {
+		programs[i] = filepath.Join(b.TempDir(), name)
 	}
-	programs := []string{buildPlain(), filepath.Join(b.TempDir(), "woven"), buildPlain()}
-	must.Succeed(b, Build(b.Context(), []string{"-C", module, "-o", programs[1], program}, Stdio{Err: os.Stderr}))
+	args := func(output string) []string {
+		return []string{"-C", module, "-o", output, fmt.Sprint("-ldflags=-randlayout=", layout), program}
+	}
+	if out, err := exec.Command("go", append([]string{"build"}, args(programs[0])...)...).CombinedOutput(); err != nil {
+		b.Fatalf("%v: %s", err, out)
+	}
+	must.Succeed(b, Build(b.Context(), args(programs[1]), Stdio{Err: os.Stderr}))
+	must.Succeed(b, os.WriteFile(programs[2], must.Get(os.ReadFile(programs[0])), 0o755))
+	return programs
+}
+
+func compareBuilds(b *testing.B, module, program string, protocols ...string) {
+	var builds [][3]string
+	for layout := range *layouts {
+		builds = append(builds, buildThree(b, module, program, layout))
+	}
 	for _, protocol := range protocols {
 		b.Run(protocol, func(b *testing.B) {
 			pinToOneCore(b)
 			var base, change, control []float64
 			for round := 0; b.Loop(); round++ {
+				programs := builds[round%len(builds)]
 				var waits [3]func() float64
 				for i := range programs {
 					i = (i + round) % len(programs)
@@ -108,7 +124,7 @@ func startEcho(b *testing.B, program, protocol string, active bool) (rate func()
 }
 
 func setWanted(b *testing.B, cmd *exec.Cmd) {
-	if !*wanted && *selectors == 0 {
+	if !*wanted && *selectors == 0 && *mine == 0 {
 		return
 	}
 	mem, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", cmd.Process.Pid), os.O_RDWR, 0)
@@ -121,7 +137,15 @@ func setWanted(b *testing.B, cmd *exec.Cmd) {
 		terms[token.Pick(i+1)] = []token.Term{{In: token.TermKind(i % 3), Name: "user-agent", Value: strconv.Itoa(i)}}
 	}
 	must.Succeed(b, records.SetPicks(mem, token.NewPickTable(terms)))
-	if *wanted {
-		must.Succeed(b, records.SetWanted(mem, token.WantsAll))
+	var wants token.Wanted
+	gated := token.Gated{}
+	for i := range *mine {
+		wants |= token.WantsOwner(token.Tag(i + 1))
+		gated[token.Selector{Owner: token.Tag(i + 1)}.GateKey()] = true
 	}
+	if *wanted {
+		wants |= token.WantsAll
+	}
+	must.Succeed(b, records.SetGated(mem, gated))
+	must.Succeed(b, records.SetWanted(mem, wants))
 }
