@@ -4,7 +4,7 @@ package weave
 var channelPlan = plan{
 	added: []string{"runtime_channels.go"},
 	hooks: []hook{
-		{in: "hchan", at: afterField("recvx"), code: "lullLast uint64"},
+		{in: "hchan", at: afterField("elemsize"), code: "lullLast uint16"}, // in padding, since any more would put every channel in a larger size class
 		{in: "*", at: beforeEach("c.qcount++"), code: "lullPut(c, getg())"},
 		{in: "*", at: beforeEach("c.qcount--"), code: "lullGet(c)"},
 		{in: "send", at: entry, code: "lullPass($0, getg(), $1.g)"},

@@ -7,10 +7,10 @@ var grpcPlan = plan{
 		{in: "invoke", at: entry, code: "if log := lullStartLog($0); log != 0 { return lullLogInvoke(log, $0, $1, $2, $3, $4, $5) }"},
 		{in: "invoke", at: entry, code: "defer lullEnd(lullBegin($0))"},
 		{in: "newClientStream", at: entry, code: "if $1 != unaryStreamDesc && !lullSheltered() { return lullNewStream($0, $1, $2, $3, $4) }"},
-		{in: "clientStream", at: lastField, code: "lull *lullCall; lullLog lullLog"},
+		{in: "clientStream", at: lastField, code: "lull *lullStream"},
 		{in: "clientStream.withRetry", at: entry, code: "if $recv.desc != unaryStreamDesc && $recv.lullOutside() { return $recv.lullWithRetry($0, $1) }"},
 		{in: "clientStream.SendMsg", at: entry, code: "$recv.lullSend()"},
-		{in: "clientStream.finish", at: entry, code: "$recv.lull.close(); lullEndLog($recv.lullLog, $0)"},
+		{in: "clientStream.finish", at: entry, code: "if s := $recv.lull; s != nil { s.close(); lullEndLog(s.log, $0) }"},
 		// Only a stream worker outlives its request.
 		{in: "Server.handleStream", at: entry, code: "if $1.LullServe() && $recv.opts.numServerWorkers > 0 { defer lullServed(true) }"},
 		{in: "serverStream.RecvMsg", at: returns, code: "lullReadMessage()"},

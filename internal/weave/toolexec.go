@@ -33,6 +33,8 @@ func Toolexec(args []string) error {
 		return link(args)
 	} else if tool == "go" {
 		return runGo(args)
+	} else if tool == "asm" {
+		return assemble(args)
 	} else if tool != "compile" {
 		return runTool(args)
 	}

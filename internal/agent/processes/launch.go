@@ -155,6 +155,9 @@ func activateCallerContext(t *tracee.Tracee, stub clock.Stub, incarnation token.
 	if err := token.ConnectGate(t, core, stub.Bell, stub.Knock, stub.GateOpens); err != nil {
 		return "", err
 	}
+	if err := token.ConnectClock(t, core, token.Clock(stub.ShortPath)); err != nil {
+		return "", err
+	}
 	return binary.Warning(), token.Activate(t, core, incarnation, key)
 }
 

@@ -51,6 +51,20 @@ type Stub struct {
 	Source, AskKernel uint64
 	// These are words of the page. See Page.CloseGate.
 	Bell, Knock, GateOpens uint64
+
+	ShortPath ShortPath
+}
+
+// A ShortPath lets a program's own code do what the stub's clock_gettime does while the clock is steady.
+// The fields are those of LullClock, in package token/abi.
+type ShortPath struct{ Control, Closed, Real, Seconds, Nanoseconds, Slot uint64 }
+
+func (d stubData) shortPath() ShortPath {
+	first := d.page + uint64(unsafe.Offsetof(shared{}.slots))
+	return ShortPath{
+		Control: d.page + uint64(unsafe.Offsetof(shared{}.control)), Closed: shortPathClosed, Real: d.realClockGettime,
+		Seconds: first + uint64(unsafe.Offsetof(slot{}.steadySec)), Nanoseconds: first + uint64(unsafe.Offsetof(slot{}.steadyNsec)), Slot: oneGeneration,
+	}
 }
 
 // FullRate is the rate 1, as Stub.Peek gives it.
@@ -131,7 +145,7 @@ func (p *Page) install(proc Process) (Stub, error) {
 		Peek: at(linked.look), RealClockGettime: data.realClockGettime,
 		Source: start + uint64(unsafe.Offsetof(data.realClockGettime)), AskKernel: at(linked.askKernel),
 		Bell: page + uint64(unsafe.Offsetof(p.mem.bell)), Knock: page + uint64(unsafe.Offsetof(p.mem.knock)),
-		GateOpens: page + uint64(unsafe.Offsetof(p.mem.gateOpens)),
+		GateOpens: page + uint64(unsafe.Offsetof(p.mem.gateOpens)), ShortPath: data.shortPath(),
 	}, err
 }
 

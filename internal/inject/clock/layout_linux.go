@@ -21,6 +21,8 @@ const (
 	hurry    = 1 << 3 // a wake is due: readers poll while blocked, and wake others once not
 	unsteady = 1 << 4 // no reader has yet seen the curve reach full rate for good
 
+	shortPathClosed = held | pending | unsteady
+
 	oneGeneration  = 1 << 11 // the generation's low bit is also the current slot's offset
 	oneHold        = 1 << 44
 	generationMask = oneHold - oneGeneration

@@ -75,7 +75,7 @@ TEXT clockGettime<>(SB), BARE, $0
 fleetClock:
 	MOVQ  PAGE, R9
 	MOVQ  shared_control(R9), R8
-	TESTB $(const_held|const_pending|const_unsteady), R8
+	TESTB $const_shortPathClosed, R8
 	JNE   general
 	PUSHQ DI
 	PUSHQ SI

@@ -62,6 +62,20 @@ type LullCore struct {
 	HoldUntil uint64
 	// Steps has the marks of all those steps, by their low bytes. No other mark means anything.
 	Steps *LullSteps
+
+	Clock LullClock
+}
+
+// A LullClock says how to read the fleet's clock while that runs at the real rate. The agent fills it in.
+type LullClock struct {
+	// Control is the address of a word in the host's clock page. A reading counts only if
+	// that word has none of the bits of Closed, and is the same before and after.
+	Control, Closed uint64
+	// Real is the address of the kernel's clock_gettime.
+	Real uint64
+	// Seconds and Nanoseconds are the addresses of two arrays of int64, by clock id. They have what to add
+	// to the kernel's monotonic clock. The control word's bits under Slot are added to both addresses.
+	Seconds, Nanoseconds, Slot uint64
 }
 
 // LullSteps is a table of marks.
@@ -143,8 +157,8 @@ type LullRecord struct {
 	// Passed stands for a panic that has been reported, and that has left a handler on a goroutine which this one started.
 	Passed uintptr
 
-	// Got is the number of the value that it last received from a channel, and GotFrom that channel.
-	Got     uint64
+	// Got is the goroutine that sent the value which it last received from a channel, and GotFrom that channel.
+	Got     LullMoment
 	GotFrom uintptr
 	// Job is the goroutine that sent the value which this turn of a worker's loop is for, and JobFrom the channel.
 	Job     LullMoment
@@ -227,6 +241,11 @@ type LullCall struct {
 	Serving *LullInbound
 	// Open is set if the call can go on while no goroutine is inside it.
 	Open *LullOpen
+	LullCallTraits
+}
+
+// LullCallTraits is the rest of a LullCall. The compiler keeps a struct in registers only if it has at most four fields.
+type LullCallTraits struct {
 	// Step is the low byte of the mark that the call carries, or zero.
 	Step uint8
 	// Proven is set if a context or the handler's own goroutine named Serving.

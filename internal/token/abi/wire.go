@@ -38,11 +38,18 @@ type LullToken struct {
 // Encode writes the token as base64url text.
 func (t *LullToken) Encode(text *[LullTextLen]byte) {
 	head := (lullWireVersion|uint64(t.Followed))<<40 | uint64(t.Step)<<32 | uint64(t.Tag)
-	for i, word := range [...]uint64{head, t.Caller.Incarnation, t.Caller.Call, t.Above.Incarnation, t.Above.Call} {
-		c, to := lullSpell(word), text[i*lullWordChars:][:lullWordChars]
-		to[0], to[1], to[2], to[3] = byte(c>>56), byte(c>>48), byte(c>>40), byte(c>>32)
-		to[4], to[5], to[6], to[7] = byte(c>>24), byte(c>>16), byte(c>>8), byte(c)
-	}
+	// One at a time, since copying an array that was just put together stalls the processor.
+	lullPutWord(text, 0, lullSpell(head))
+	lullPutWord(text, 1, lullSpell(t.Caller.Incarnation))
+	lullPutWord(text, 2, lullSpell(t.Caller.Call))
+	lullPutWord(text, 3, lullSpell(t.Above.Incarnation))
+	lullPutWord(text, 4, lullSpell(t.Above.Call))
+}
+
+func lullPutWord(text *[LullTextLen]byte, i int, c uint64) {
+	to := text[i*lullWordChars:]
+	to[0], to[1], to[2], to[3] = byte(c>>56), byte(c>>48), byte(c>>40), byte(c>>32)
+	to[4], to[5], to[6], to[7] = byte(c>>24), byte(c>>16), byte(c>>8), byte(c)
 }
 
 // Decode reads text from the network. It leaves t alone unless the text is a token.

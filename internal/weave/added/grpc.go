@@ -7,6 +7,12 @@ import (
 	"runtime"
 )
 
+// A lullStream lies behind a pointer, since a clientStream has room for one more word in its size class.
+type lullStream struct {
+	lullCall
+	log lullLog
+}
+
 func lullSheltered() bool { return runtime.LullSheltered() }
 
 // lullNewStream is apart from newClientStream, where a defer would slow unary calls.
@@ -39,7 +45,7 @@ func (cs *clientStream) lullWithRetry(op func(*csAttempt) error, onSuccess func(
 		defer lullEnd(cs.lull.resume())
 		return cs.withRetry(op, onSuccess)
 	}
-	cs.lull, cs.lullLog = new(lullCall), runtime.LullLogging()
+	cs.lull = &lullStream{log: runtime.LullLogging()}
 	defer lullEnd(cs.lull.open(cs.ctx, cs.desc.ClientStreams))
 	err := cs.withRetry(op, onSuccess)
 	if err != nil {

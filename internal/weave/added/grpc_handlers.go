@@ -7,19 +7,42 @@ import (
 	"strings"
 )
 
-// lullMethods is written only before the server serves.
-type lullMethods map[string]*runtime.LullMethod
+// lullMethods is written only before the server serves. It sorts names by their length and last byte, which spares each call a hash.
+type lullMethods [64][]lullNamedMethod
+
+type lullNamedMethod struct {
+	name   string
+	method *runtime.LullMethod
+}
+
+func (all *lullMethods) like(name string) *[]lullNamedMethod {
+	if name == "" {
+		return &all[0]
+	}
+	return &all[(7*len(name)+int(name[len(name)-1]))%len(all)]
+}
+
+func (all *lullMethods) add(name string, method *runtime.LullMethod) {
+	*all.like(name) = append([]lullNamedMethod{{name, method}}, *all.like(name)...)
+}
+
+func (all *lullMethods) find(name string) *runtime.LullMethod {
+	for _, m := range *all.like(name) {
+		if m.name == name {
+			return m.method
+		}
+	}
+	return nil
+}
 
 func (s *Server) lullRegister(sd *ServiceDesc, service interface{}) {
-	if s.lullMethods == nil {
-		s.lullMethods = lullMethods{}
-	}
 	for _, d := range sd.Streams {
-		s.lullMethods[sd.ServiceName+"/"+d.StreamName] = runtime.LullNewMethod(d.Handler, service)
-		s.lullMethods[sd.ServiceName+"/"+d.StreamName].Streams = 1
+		method := runtime.LullNewMethod(d.Handler, service)
+		method.Streams = 1
+		s.lullMethods.add(sd.ServiceName+"/"+d.StreamName, method)
 	}
 	for _, d := range sd.Methods {
-		s.lullMethods[sd.ServiceName+"/"+d.MethodName] = runtime.LullNewMethod(d.Handler, service)
+		s.lullMethods.add(sd.ServiceName+"/"+d.MethodName, runtime.LullNewMethod(d.Handler, service))
 	}
 }
 
@@ -27,7 +50,7 @@ func (s *Server) lullDispatch(name string) {
 	if !runtime.LullActive() {
 		return
 	}
-	method := s.lullMethods[strings.TrimPrefix(name, "/")]
+	method := s.lullMethods.find(strings.TrimPrefix(name, "/"))
 	switch unknown := s.opts.unknownStreamDesc; {
 	case method != nil:
 	case unknown != nil:

@@ -3,7 +3,7 @@
 package runtime
 
 // Who sent each job on a channel. Once a request has sent on a channel while a breakpoint could use that, the channel
-// numbers its values from a random start. A table has the sender of each recent number, so no channel needs more memory.
+// numbers its values. A table has the sender of each recent number, so no channel needs more memory.
 
 import (
 	"internal/runtime/atomic"
@@ -17,12 +17,26 @@ type lullSender struct{ check, g, turn uint64 }
 
 const lullSenderBits = 14
 
-func lullCheck(number, g, turn uint64) uint64 {
-	return (number^g*lullOdd)*lullOdd + turn
+// A channel's numbers begin at 1, and go round at lullRound. From then on its lullLast has that bit too.
+const lullRound = 1 << 15
+
+// lullKeyOf names one value in the table. An earlier one may have had the same key, in this channel or in one at its address.
+func lullKeyOf(c *hchan, number uint16) uint64 {
+	return uint64(uintptr(unsafe.Pointer(c)))*lullRound + uint64(number%lullRound)
 }
 
-func lullSenderOf(number uint64) *lullSender {
-	return &lullSenders[number*lullOdd>>(64-lullSenderBits)]
+func lullCheck(key, g, turn uint64) uint64 {
+	return (key^g*lullOdd)*lullOdd + turn
+}
+
+func lullSenderOf(key uint64) *lullSender {
+	return &lullSenders[key*lullOdd>>(64-lullSenderBits)]
+}
+
+// read reports whether the entry is that of a key.
+func (s *lullSender) read(key uint64) (sender LullMoment, ok bool) {
+	check, g, turn := atomic.Load64(&s.check), s.g, s.turn
+	return LullMoment{G: uintptr(g), Turn: uint32(turn)}, check == lullCheck(key, g, turn)
 }
 
 // The channel is locked in all of these. A goroutine other than the running one is parked on it.
@@ -32,7 +46,7 @@ func lullWantsJobs() bool { return lullCore.Wanted&LullWantsAll != 0 }
 
 // lullPut comes before a value is added to a channel.
 func lullPut(c *hchan, sender *g) {
-	if c.lullLast|lullCore.Wanted&LullWantsAll != 0 {
+	if c.lullLast != 0 || lullWantsJobs() {
 		lullNumber(c, sender)
 	}
 }
@@ -41,18 +55,22 @@ func lullPut(c *hchan, sender *g) {
 func lullNumber(c *hchan, sender *g) {
 	s := &sender.lull
 	isKnown := s.Sheltered == 0 && (s.Jobs&LullHasJob != 0 || s.Serving != nil)
-	switch {
-	case !lullWantsJobs(), c.lullLast == 0 && !isKnown:
+	if !lullWantsJobs() || c.lullLast == 0 && !isKnown {
 		c.lullLast = 0
 		return
-	case c.lullLast == 0:
-		c.lullLast = uint64(cheaprand())<<30 | 1<<62
 	}
-	if c.lullLast++; isKnown {
-		entry, g, turn := lullSenderOf(c.lullLast), uint64(uintptr(unsafe.Pointer(sender))), uint64(s.Record.Turn)
-		entry.g, entry.turn = g, turn
-		atomic.Store64(&entry.check, lullCheck(c.lullLast, g, turn))
+	c.lullLast = c.lullLast&lullRound | (c.lullLast + 1)
+	key := lullKeyOf(c, c.lullLast)
+	entry := lullSenderOf(key)
+	if !isKnown {
+		if _, isStale := entry.read(key); isStale {
+			atomic.Store64(&entry.check, 0)
+		}
+		return
 	}
+	g, turn := uint64(uintptr(unsafe.Pointer(sender))), uint64(s.Record.Turn)
+	entry.g, entry.turn = g, turn
+	atomic.Store64(&entry.check, lullCheck(key, g, turn))
 }
 
 // lullGet comes before the first value is taken out.
@@ -66,17 +84,22 @@ func lullGet(c *hchan) {
 //
 //go:noinline
 func lullGot(c *hchan, receiver *g, later uint) {
-	if r := &receiver.lull; c.lullLast != 0 && r.Sheltered == 0 && r.Record != nil {
+	r := &receiver.lull
+	r.Jobs &^= LullGotJob
+	hasNumber := later < uint(min(c.lullLast, lullRound)) // one that no later value has too
+	if !hasNumber || r.Sheltered != 0 || r.Record == nil {
+		return
+	}
+	key := lullKeyOf(c, c.lullLast-uint16(later))
+	if sender, ok := lullSenderOf(key).read(key); ok {
 		r.Jobs |= LullGotJob
-		r.Record.Got, r.Record.GotFrom = c.lullLast-uint64(later), uintptr(unsafe.Pointer(c))
-	} else {
-		r.Jobs &^= LullGotJob
+		r.Record.Got, r.Record.GotFrom = sender, uintptr(unsafe.Pointer(c))
 	}
 }
 
 // lullPass is for a value that goes in as another comes out, or that goes straight across.
 func lullPass(c *hchan, sender, receiver *g) {
-	if c.lullLast|lullCore.Wanted&LullWantsAll != 0 {
+	if c.lullLast != 0 || lullWantsJobs() {
 		lullPassNumbered(c, sender, receiver)
 	}
 }
@@ -104,9 +127,14 @@ func lullEndJobFrom(c *hchan) {
 // lullAwaitJobs is the same for the cases of a select statement, whose sends come first.
 func lullAwaitJobs(first *scase, sends, receives int) {
 	if getg().lull.Jobs&LullHasJob != 0 {
-		for i := sends; i < sends+receives; i++ {
-			lullAwaitJob((*scase)(add(unsafe.Pointer(first), uintptr(i)*unsafe.Sizeof(*first))).c)
-		}
+		lullEndJobFromAny(first, sends, receives)
+	}
+}
+
+//go:noinline
+func lullEndJobFromAny(first *scase, sends, receives int) {
+	for i := sends; i < sends+receives; i++ {
+		lullAwaitJob((*scase)(add(unsafe.Pointer(first), uintptr(i)*unsafe.Sizeof(*first))).c)
 	}
 }
 
@@ -118,19 +146,17 @@ func lullAwaitJobs(first *scase, sends, receives int) {
 //go:nosplit
 func lullBeginJob() {
 	if getg().lull.Jobs == LullGotJob {
-		lullFindSender()
+		lullTakeJob()
 	}
 }
 
 //go:noinline
-func lullFindSender() {
+func lullTakeJob() {
 	gp := getg()
 	r := gp.lull.Record
 	gp.lull.Jobs = 0
-	entry := lullSenderOf(r.Got)
-	check, g, turn := atomic.Load64(&entry.check), entry.g, entry.turn
-	if lullWantsJobs() && check == lullCheck(r.Got, g, turn) && !r.Handler && !gp.lull.Acting {
-		gp.lull.Jobs, r.Job, r.JobFrom = LullHasJob, LullMoment{G: uintptr(g), Turn: uint32(turn)}, r.GotFrom
+	if lullWantsJobs() && !r.Handler && !gp.lull.Acting {
+		gp.lull.Jobs, r.Job, r.JobFrom = LullHasJob, r.Got, r.GotFrom
 		r.Turn++
 	}
 }

@@ -65,7 +65,7 @@ func (m LullMessages) note(ctx LullContext) (call LullCall) {
 	atomic.Store64(&note.ID, 0)
 	note.Serving, note.Sender, note.Proven, note.Handles = in, uintptr(unsafe.Pointer(gp)), proven, gp.lull.Record.Handler
 	atomic.Store64(&note.ID, id)
-	return LullCall{ID: id, Serving: in, Step: step, Proven: proven}
+	return LullCall{ID: id, Serving: in, LullCallTraits: LullCallTraits{Step: step, Proven: proven}}
 }
 
 func lullOutbox() *LullOutbox {

@@ -6,8 +6,11 @@ package runtime
 
 import "unsafe"
 
-// LullMayBePicked is false if LullPick would change nothing.
+// LullMayBePicked reports whether a request must go through LullPick. It unpacks the usual token of one that need not.
 func LullMayBePicked(in *LullInbound) bool {
+	if in.Token.Followed == LullFromRoot && lullCore.Selectors.Count == 0 {
+		in.Token.Followed = 0
+	}
 	return in.Token.Followed != 0 || lullCore.Selectors.Count != 0 && in.Token.Caller.Call == 0
 }
 

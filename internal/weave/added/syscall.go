@@ -19,6 +19,24 @@ func init() {
 // All of this package's system calls, and those of x/sys/unix, go through RawSyscall6. Their
 // arguments may point into the stack, so nothing on the way may grow that.
 
+// lullReadOrWrite is small enough to be inlined. After a system call, the processor mispredicts each return.
+//
+//go:nosplit
+//go:norace
+func lullReadOrWrite(trap, fd, buffer, size uintptr) int {
+	return runtime.LullDirectSyscall(trap, fd, buffer, size, 0)
+}
+
+//go:nosplit
+//go:norace
+func lullResults(result int, size uintptr) (r1, r2 uintptr, err Errno) {
+	const lastErrno = 4095
+	if -lastErrno <= result && result < 0 {
+		return ^uintptr(0), 0, Errno(-result)
+	}
+	return uintptr(result), size, 0 // the kernel leaves the register of r2 as it was
+}
+
 //go:nosplit
 //go:norace
 func lullIsTimed(trap uintptr) bool { return runtime.LullIsTimed(trap) }
@@ -46,7 +64,11 @@ func lullKernel(c runtime.LullSyscall) int {
 
 //go:nosplit
 //go:norace
-func lullBeforeSyscall(trap uintptr) { runtime.LullBeforeSyscall(trap) }
+func lullBeforeSyscall(trap uintptr) {
+	if trap > SYS_WRITE {
+		runtime.LullBeforeSyscall(trap)
+	}
+}
 
 // lullAfterSyscall notices connections, also those of libraries that poll without package net.
 //

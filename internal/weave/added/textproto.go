@@ -33,7 +33,7 @@ func (a *lullAside) takes(line *[]byte) bool {
 	case len(whole) >= len(a.listPrefix)+a.size && string(whole[:len(a.listPrefix)]) == a.listPrefix:
 		return a.takesMember(line)
 	default:
-		a.named = a.named || bytes.Contains(whole, []byte("ull"))
+		a.named = a.named || lullMaySign(whole) && bytes.Contains(whole, []byte("ull"))
 		a.labelled = a.labelled || lullMayLabel(whole)
 	}
 	return false
@@ -50,6 +50,21 @@ func (a *lullAside) takesMember(line *[]byte) bool {
 	}
 	nameEnd := bytes.IndexByte(whole, ':') + 1
 	*line = append(whole[:nameEnd:nameEnd], rest[1:]...)
+	return false
+}
+
+// lullMaySign is true of a line whose name is "authorization" or has "sign" in it, and of few others.
+func lullMaySign(line []byte) bool {
+	var last byte
+	for _, c := range line {
+		switch c |= 0x20; {
+		case c == ':':
+			return false
+		case last == 'i' && (c == 'z' || c == 'g'):
+			return true
+		}
+		last = c
+	}
 	return false
 }
 

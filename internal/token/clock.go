@@ -1,0 +1,17 @@
+package token
+
+import (
+	"encoding/binary"
+	"io"
+	"unsafe"
+
+	"lull.example/lull/internal/token/abi"
+)
+
+// A Clock describes the clock stub's short path, which a program from `lull build` takes in its own code.
+type Clock = abi.LullClock
+
+// ConnectClock gives a process that description. Call it at the exec stop.
+func ConnectClock(mem io.WriterAt, core uint64, clock Clock) error {
+	return binary.Write(io.NewOffsetWriter(mem, int64(core)+int64(unsafe.Offsetof(abi.LullCore{}.Clock))), binary.LittleEndian, clock)
+}
