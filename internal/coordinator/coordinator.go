@@ -211,7 +211,7 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated
 
 func (c *coordinator) keepHouse(ctx context.Context, chores func(context.Context)) {
 	_ = c.recoveries.Await(ctx) // the loop sees the end of ctx
-	for ; ctx.Err() == nil; notify.Sleep(ctx, housekeepingPeriod) {
+	for ; ctx.Err() == nil; notify.SleepToBeat(ctx, housekeepingPeriod) {
 		chores(ctx)
 	}
 }
@@ -234,7 +234,7 @@ func (c *coordinator) tidyDisk(ctx context.Context) {
 
 // briefReaders keeps the readers ready for the builds that the fleet runs.
 func (c *coordinator) briefReaders(ctx context.Context) {
-	for ; ctx.Err() == nil; notify.Sleep(ctx, housekeepingPeriod) {
+	for ; ctx.Err() == nil; notify.SleepToBeat(ctx, housekeepingPeriod) {
 		c.readers.Brief()
 	}
 }

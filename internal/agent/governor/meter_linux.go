@@ -35,6 +35,7 @@ type HostMeter struct {
 	last    map[int]usage // by pid
 	queued  bool
 	limit   float64
+	quotas  []string // see ownQuotas
 	checked time.Time
 }
 
@@ -60,10 +61,12 @@ func (*HostMeter) CPU() time.Duration { return cpuOf(os.Getpid()) }
 // Sense implements Meter. The first reading has no use.
 func (m *HostMeter) Sense(pid int) brake.Load {
 	if time.Since(m.checked) > limitPeriod {
-		m.limit, m.checked = allowedCores(), time.Now()
+		m.limit, m.quotas, m.checked = allowedCores(), ownQuotas(), time.Now()
+	} else if pid != 0 { // a breakpoint is being passed
+		m.quotas = ownQuotas()
 	}
 	last := m.totals
-	m.totals = totals{at: time.Now(), spent: quotaSpent(), throttled: throttlesOf(os.Getpid())}
+	m.totals = totals{at: time.Now(), spent: quotaSpent(m.quotas), throttled: throttlesOf(m.quotas)}
 	var cores int
 	m.busy, m.total, cores = coreSeconds()
 	load := brake.Load{Limit: m.limit, Queued: m.isQueued(pid)}
@@ -111,18 +114,33 @@ func allowedCores() float64 {
 	return cores
 }
 
+// ownQuotas returns the folders of this process's cgroups that have a quota.
+func ownQuotas() []string {
+	return slices.DeleteFunc(cgroupsOf(os.Getpid()), func(dir string) bool { return math.IsInf(quotaOf(dir), 1) })
+}
+
 // coreSeconds adds up the time of the cores that this process may run on, and counts them.
 func coreSeconds() (busy, total float64, cores int) {
 	var allowed unix.CPUSet
-	fs, err := procfs.NewDefaultFS()
-	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+	if unix.SchedGetaffinity(0, &allowed) != nil {
 		return 0, 0, 0
 	}
-	stat, _ := fs.Stat() // with no numbers, run-queue delay is all that counts
-	for core, t := range stat.CPU {
-		if allowed.IsSet(int(core)) {
-			used := t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
-			busy, total = busy+used, total+used+t.Idle+t.Iowait
+	// Package procfs would parse every core and interrupt, which was most of an idle agent's work.
+	const ticksPerSecond, idle, ioWait, steal = 100, 4, 5, 8 // the last three are fields of a line
+	// With no numbers, run-queue delay is all that counts.
+	for line := range strings.Lines(readFile("/proc", "stat")) {
+		name, _, _ := strings.Cut(line, " ")
+		core, err := strconv.Atoi(strings.TrimPrefix(name, "cpu"))
+		if err != nil || !allowed.IsSet(core) {
+			continue
+		}
+		fields := strings.Fields(line)
+		for i := 1; i <= steal && i < len(fields); i++ {
+			ticks, _ := strconv.ParseFloat(fields[i], 64)
+			total += ticks / ticksPerSecond
+			if i != idle && i != ioWait {
+				busy += ticks / ticksPerSecond
+			}
 		}
 	}
 	return busy, total, allowed.Count()
@@ -136,13 +154,13 @@ func usageOf(pid int) (u usage) {
 		_, _ = fmt.Sscan(string(text), &ran, &waited)
 		u.ran, u.waited = u.ran+ran, u.waited+waited
 	}
-	u.throttled = throttlesOf(pid)
+	u.throttled = throttlesOf(cgroupsOf(pid))
 	return u
 }
 
-// throttlesOf counts the times that a quota over the process has run out.
-func throttlesOf(pid int) (throttles int) {
-	for _, dir := range cgroupsOf(pid) {
+// throttlesOf counts the times that some cgroups' quotas have run out.
+func throttlesOf(cgroups []string) (throttles int) {
+	for _, dir := range cgroups {
 		var count int
 		_, rest, _ := strings.Cut(readFile(dir, "cpu.stat"), "nr_throttled")
 		_, _ = fmt.Sscan(rest, &count)
@@ -188,8 +206,8 @@ func readFile(dir, name string) string {
 }
 
 // quotaSpent adds up processes, since the first version of cgroups keeps no account beside a quota.
-func quotaSpent() (spent time.Duration) {
-	for _, dir := range cgroupsOf(os.Getpid()) {
+func quotaSpent(cgroups []string) (spent time.Duration) {
+	for _, dir := range cgroups {
 		if quota := quotaOf(dir); quota < float64(runtime.NumCPU()) {
 			var used time.Duration
 			for text := range strings.FieldsSeq(readFile(dir, "cgroup.procs")) {

@@ -67,7 +67,7 @@ func neighbours(own netip.AddrPort, others []netip.AddrPort) []netip.AddrPort {
 // command has to wait to find out which are silent. It returns when ctx ends.
 func (c *Circle) FindSilent(ctx context.Context, unanswered func() time.Duration) error {
 	const checkPeriod, callPeriod = Timeout / 2, 5 * Timeout
-	for notify.Sleep(ctx, Timeout); ctx.Err() == nil; notify.Sleep(ctx, checkPeriod) {
+	for notify.Sleep(ctx, Timeout); ctx.Err() == nil; notify.SleepToBeat(ctx, checkPeriod) {
 		pass, err := c.credentials()
 		if err != nil || unanswered() < Timeout {
 			continue

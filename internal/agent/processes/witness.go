@@ -31,7 +31,7 @@ func (k *Keeper) trackVitals() error {
 		if !reflect.DeepEqual(k.vitals.Swap(new(now)), &now) {
 			k.config.Uplink.InventoryChanged()
 		}
-		notify.Sleep(k.config.Ctx, vitalsPeriod)
+		notify.SleepToBeat(k.config.Ctx, vitalsPeriod)
 	}
 	return nil
 }

@@ -33,8 +33,6 @@ type reporter struct {
 // run returns when a call fails.
 func (r *reporter) run(ctx context.Context) error {
 	r.uplink.InventoryChanged() // it may have changed since the join, and one report must follow that
-	look := time.NewTicker(outbox.DiskPause)
-	defer look.Stop()
 	for {
 		uplinkChanged, outboxChanged := r.uplink.Next(), r.outbox.Changed.Next()
 		if r.uplink.InventorySerial() > r.serial || r.hasHits() || r.outbox.Problem() != r.problem {
@@ -48,7 +46,7 @@ func (r *reporter) run(ctx context.Context) error {
 		select {
 		case <-uplinkChanged:
 		case <-outboxChanged:
-		case <-look.C:
+		case <-time.After(notify.UntilBeat(outbox.DiskPause)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

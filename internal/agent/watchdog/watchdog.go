@@ -133,7 +133,7 @@ func RunAgent(ctx context.Context) error {
 	defer stop(nil)
 	go func() {
 		for tell(note{}) == nil {
-			time.Sleep(beatPeriod)
+			time.Sleep(notify.UntilBeat(beatPeriod))
 		}
 		stop(agent.ErrAbandoned)
 	}()

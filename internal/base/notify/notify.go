@@ -67,3 +67,12 @@ func Sleep(ctx context.Context, d time.Duration) {
 	case <-ctx.Done():
 	}
 }
+
+var firstBeat = time.Now()
+
+// UntilBeat returns the time to the next multiple of a period, counted from the process's start.
+func UntilBeat(period time.Duration) time.Duration { return period - time.Since(firstBeat)%period }
+
+// SleepToBeat waits that long, or until ctx ends. It is for loops that run all day.
+// Those then wake their process together, and waking it costs more than most of them do.
+func SleepToBeat(ctx context.Context, period time.Duration) { Sleep(ctx, UntilBeat(period)) }

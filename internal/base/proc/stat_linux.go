@@ -53,6 +53,21 @@ func ReadStat(pid int) (Stat, error) {
 	return parseStat(pid, text)
 }
 
+// ParentOf is a quick ReadStat(pid).Parent, from Linux 6.13.
+func ParentOf(pid int) (int, error) {
+	fd, err := unix.PidfdOpen(pid, 0)
+	if err == nil {
+		var info unix.PidfdInfo
+		err = unix.IoctlPidfdInfo(fd, &info)
+		_ = unix.Close(fd)
+		if err == nil {
+			return int(info.Ppid), nil
+		}
+	}
+	stat, err := ReadStat(pid)
+	return stat.Parent, err
+}
+
 func parseStat(pid int, text []byte) (Stat, error) {
 	const state, parent, flags, threads, start, stack, exit = 0, 1, 6, 17, 19, 25, 49 // fields after the command
 	open, end := bytes.IndexByte(text, '('), bytes.LastIndexByte(text, ')')

@@ -65,7 +65,7 @@ func (m *Mirror) Run(ctx context.Context) {
 	var seen uint64
 	var due time.Time
 	var lastProblem string
-	for ; ctx.Err() == nil; notify.Sleep(ctx, lookPeriod) {
+	for ; ctx.Err() == nil; notify.SleepToBeat(ctx, lookPeriod) {
 		var all map[string]Blob
 		err := m.Member.View(func(tx *store.Tx) {
 			if version := versionOf(tx); version != seen || time.Now().After(due) {

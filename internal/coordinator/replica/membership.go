@@ -72,7 +72,7 @@ func (t *Term) watchMembers() {
 	m := t.member
 	lastHeard := map[string]time.Time{}
 	m.setAnswers(nil)
-	for ; t.Ctx.Err() == nil; notify.Sleep(t.Ctx, pollPeriod) {
+	for ; t.Ctx.Err() == nil; notify.SleepToBeat(t.Ctx, pollPeriod) {
 		members, wanted := m.configuration(), m.state.position().Index
 		answers := m.poll(t.Ctx, m.expected())
 		absent, isFull := m.absent(), len(voters(members)) == MaxMembers

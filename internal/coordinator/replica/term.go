@@ -13,6 +13,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 )
@@ -122,12 +123,10 @@ func (m *Member) leadGroup(r *running, lead func(*Term) error) error {
 // watchLead ends the term once it is over in Raft.
 func (t *Term) watchLead() {
 	defer t.end()
-	look := time.NewTicker(pollPeriod)
-	defer look.Stop()
 	for t.raft.leadsIn(t.number) && !t.member.isSilent() {
 		select {
 		case <-t.raft.LeaderCh():
-		case <-look.C:
+		case <-time.After(notify.UntilBeat(pollPeriod)):
 		case <-t.Ctx.Done():
 			return
 		}

@@ -46,7 +46,7 @@ func (r *Roster) dropGoneHosts(ctx context.Context) {
 	var inquiries sync.WaitGroup
 	defer inquiries.Wait()
 	open := map[silence]context.CancelFunc{}
-	for ; ctx.Err() == nil; notify.Sleep(ctx, watchPeriod) {
+	for ; ctx.Err() == nil; notify.SleepToBeat(ctx, watchPeriod) {
 		silences := r.silences()
 		for s, end := range open {
 			if !silences[s] {

@@ -111,8 +111,17 @@ func (g *Gate) MayFork() bool { return g.page.forks.Load() != 0 }
 func (g *Gate) Strays(known, strangers map[int]bool, following func(pid int) bool) []Stray {
 	pids, _ := proc.All()
 	var strays []Stray
+	outsiders := map[int]bool{} // parents that are no members; most processes share a few
 	for _, pid := range pids {
 		if strangers[pid] && !known[pid] {
+			continue
+		}
+		parent, err := proc.ParentOf(pid)
+		if err == nil && !known[parent] && !outsiders[parent] {
+			outsiders[parent] = !g.Has(parent)
+		}
+		if err != nil || !known[pid] && outsiders[parent] {
+			strangers[pid] = true
 			continue
 		}
 		m, err := gateOf(pid)
@@ -125,11 +134,7 @@ func (g *Gate) Strays(known, strangers map[int]bool, following func(pid int) boo
 			continue
 		}
 		stat, err := proc.ReadStat(pid)
-		if err != nil || !known[pid] && !known[stat.Parent] && !g.Has(stat.Parent) {
-			strangers[pid] = true
-			continue
-		}
-		if hidden && stat.IsFork() {
+		if err != nil || hidden && stat.IsFork() {
 			continue
 		}
 		// In this order, an exec or an exit that is under way cannot slip through.
