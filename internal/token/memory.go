@@ -73,7 +73,7 @@ func (c core) recordSize() uintptr {
 
 func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 	var c abi.LullCore
-	b, err := readBlock(mem, addr, unsafe.Sizeof(c))
+	b, err := readBlock(mem, addr, unsafe.Offsetof(c.Clock)) // the rest is only for the process
 	if err != nil {
 		return core{}, err
 	}
