@@ -14,6 +14,8 @@ import "cmp"
 const (
 	// stallCover is how long an agent may stall, at any moment and on any network, with clocks staying within the tolerance.
 	stallCover = 350 * millisecond
+	// centringNotice is how long before that has run out the others are sent to the middle. Grants take time, and some are lost.
+	centringNotice = 25 * millisecond
 
 	stepRounds = 2
 	// engagingRounds make the step with which the nearest fleets engage. See journal/ramp-steps.md.
@@ -195,8 +197,10 @@ func (r *ramp) retry() {
 	}
 }
 
-// isHostAway reports whether some host has not answered for longer than a stall.
-func (c *Coordinator) isHostAway(now int64) bool { return now-c.view.echo > c.pace.round+stallCover }
+// isHostAway reports whether some host's silence is about to outlast a stall.
+func (c *Coordinator) isHostAway(now int64) bool {
+	return now-c.view.echo > c.pace.round+stallCover-centringNotice
+}
 
 // isTroubled reports whether stalls have been keeping the fleet from engaging.
 func (c *Coordinator) isTroubled(now int64) bool { return now-c.entered > quickTrial || c.ramp.outrun }

@@ -93,6 +93,13 @@ func TestADaemonThatIsAwayNeverPassesTheTolerance(t *testing.T) {
 	}
 }
 
+// The stalled host's ramp parts from the others' just as its stall stops being covered, and they hear late of the way back.
+func TestHostsAreSentToTheMiddleInTime(t *testing.T) {
+	s := fleet(7, networks[1].slow, 6*sec, Step{At: 3*sec + sec/15, Op: Stall, Host: 2, For: 1100 * ms}, Step{At: 9 * sec, Op: Disarm})
+	s.Seed = 4
+	atMost(t, "skew", clean(t, s).WorstSkew, horizon.DefaultTolerance)
+}
+
 // Some host is stalled at nearly every moment, from before the breakpoint is set.
 func TestAFleetEngagesAndStaysPausedThoughHostsStallInTurn(t *testing.T) {
 	for _, n := range networks {
