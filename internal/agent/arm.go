@@ -28,6 +28,12 @@ func (a armingHost) Prepare(request hostapi.ApplyRequest, added []hostapi.Intent
 	return release
 }
 
+func (a armingHost) AllowHolds() {
+	if host := a.clock.Load(); host != nil {
+		_ = host.AwaitPromise(a.ctx) // it fails only at shutdown
+	}
+}
+
 func (a armingHost) ExpectSnapshots() { a.keeping.Expect() }
 
 func (a armingHost) FlushHits(ctx context.Context, match func(breakpoint int) bool) {

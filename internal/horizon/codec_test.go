@@ -10,11 +10,11 @@ import (
 func sampleMessages() []Message {
 	grant := Grant{
 		Plan:      Plan{Start: 5, Fleet: 18e17, Rate: 0.25, Ceiling: 18e17 + 7, Release: -9, Full: 6},
-		Tolerance: 15, Period: 3, Members: 1000, Pause: 4, Paused: true, MayStop: true,
+		Tolerance: 15, Period: 3, Members: 1000, Pause: 4, Paused: true, MayStop: true, AsksPromises: true,
 	}
 	reports := make([]Report, maxReports)
 	for i := range reports {
-		reports[i] = Report{Host: HostID(i), Echo: 1, Count: 2, State: Frozen, Busy: true, Pause: 3, Clock: 4, Gap: -5, HeldAt: -7, FrozenAt: 8}
+		reports[i] = Report{Host: HostID(i), Echo: 1, Count: 2, State: Frozen, Busy: true, Pause: 3, Clock: 4, Gap: -5, HeldAt: -7, FrozenAt: 8, ReadAt: 9, Promise: 10}
 	}
 	return []Message{
 		{Kind: KindGrant, Session: 1, Grant: grant, Children: []HostID{2, 999}},

@@ -16,9 +16,14 @@ const (
 	mostLaggards = 16
 )
 
-// broadcast sends the grant to every host. In a large fleet, the first prompt
-// host of each group relays it to the others. The choice is made anew for each
-// grant, so a relay that fails is replaced as soon as it falls behind.
+// relaying is what the coordinator keeps from one broadcast to the next.
+type relaying struct {
+	laggardTurn, relayTurn int
+	armed, others          []*member
+}
+
+// broadcast sends the grant to every host. In a large fleet, the prompt hosts of each group take
+// turns to relay it to the others. So they share that work, and one that stalls delays only one grant.
 func (c *Coordinator) broadcast(now int64) {
 	c.grant.Gathered = len(c.members) > mostUngathered
 	c.out.Grant, c.out.Children = c.grant, c.out.Children[:0]
@@ -35,8 +40,30 @@ func (c *Coordinator) broadcast(now int64) {
 		return
 	}
 	c.markLaggards(now)
+	r := &c.relaying
+	r.relayTurn++
+	r.armed, r.others = r.armed[:0], r.others[:0]
+	for _, m := range c.members {
+		if c.hasPromises() && m.report.Promise == 0 {
+			r.armed = append(r.armed, m)
+		} else {
+			r.others = append(r.others, m)
+		}
+	}
+	// The ceiling waits for the armed hosts' reports, so those take as few hops as a fleet of their number would.
+	c.out.Grant.Gathered = len(r.armed) > mostUngathered
+	c.sendToGroups(r.armed, now)
+	c.out.Grant.Gathered, c.out.Children = c.grant.Gathered, c.out.Children[:0]
 	c.sendToLaggards(now)
-	for group := range slices.Chunk(c.members, min(int(math.Ceil(math.Sqrt(float64(n)))), maxReports)) {
+	c.sendToGroups(r.others, now)
+}
+
+func (c *Coordinator) sendToGroups(members []*member, now int64) {
+	size := 1
+	if len(members) > maxReports {
+		size = min(int(math.Ceil(math.Sqrt(float64(len(members))))), maxReports)
+	}
+	for group := range slices.Chunk(members, size) {
 		c.sendThroughRelay(group, now)
 	}
 }
@@ -45,8 +72,8 @@ func (c *Coordinator) broadcast(now int64) {
 // traffic just when too much traffic has made them late.
 func (c *Coordinator) sendToLaggards(now int64) {
 	for seen, sent := 0, 0; seen < len(c.members) && sent < mostLaggards; seen++ {
-		c.turn++
-		if m := c.members[c.turn%len(c.members)]; m.direct > now {
+		c.relaying.laggardTurn++
+		if m := c.members[c.relaying.laggardTurn%len(c.members)]; m.direct > now {
 			m.served = now
 			c.send(m.id, KindGrant)
 			sent++
@@ -71,7 +98,8 @@ func (c *Coordinator) markLaggards(now int64) {
 func (c *Coordinator) sendThroughRelay(group []*member, now int64) {
 	c.out.Children = c.out.Children[:0]
 	var relay *member
-	for _, m := range group {
+	for i := range group {
+		m := group[(i+c.relaying.relayTurn)%len(group)]
 		if m.served == now {
 			continue
 		}

@@ -63,6 +63,9 @@ func (h *Host) Done(t Task) {
 	h.sendReport(CoordinatorID)
 }
 
+// MayStop reports whether the horizon is engaged, by the latest grant.
+func (h *Host) MayStop() bool { return h.grant.MayStop }
+
 // Running reports whether a process may start now.
 func (h *Host) Running() bool { return h.stop.phase == running }
 

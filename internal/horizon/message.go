@@ -45,6 +45,8 @@ type Grant struct {
 	NoBrake   bool   // some host keeps the fleet from engaging, so asking for the brake is in vain
 	// GateClosed makes the requests that a stop is for wait; see gate.go.
 	GateClosed bool
+	// AsksPromises of the hosts that are not armed; see promise.go.
+	AsksPromises bool
 }
 
 // A State is where a host stands in a pause.
@@ -74,8 +76,10 @@ type Report struct {
 	Pause   uint32
 	Clock   int64
 	Gap     int64 // how far Clock is behind the reference
-	// HeldAt and FrozenAt are in microseconds after Echo.
-	HeldAt, FrozenAt int32
+	// These are in microseconds after Echo. ReadAt is when Clock was read.
+	HeldAt, FrozenAt, ReadAt int32
+	// Promise is how many microseconds after ReadAt the clock cannot be held for.
+	Promise int32
 }
 
 // A Probe asks for the coordinator's real time, and tells a new coordinator

@@ -22,6 +22,15 @@ func (o *outstanding) restart(p *Plan, length int64) {
 
 func (o *outstanding) last() *Plan { return &o.plans[len(o.plans)-1].Plan }
 
+// sentAt returns the plan of the grant that was sent at some time.
+func (o *outstanding) sentAt(start int64) *Plan {
+	i := len(o.plans) - 1
+	for i > 0 && o.plans[i].Start > start {
+		i--
+	}
+	return &o.plans[i].Plan
+}
+
 // add notes a plan that is about to be sent, unless it only goes on from the last.
 func (o *outstanding) add(p *Plan) {
 	if last := o.last(); last.Release != p.Release || last.Full != p.Full || last.Ceiling != p.Ceiling || last.Rate != p.Rate {
@@ -89,6 +98,16 @@ func (o *outstanding) span(real int64) (lowest, highest int64) {
 		lowest, highest = min(lowest, clock), max(highest, clock)
 	}
 	return lowest, highest
+}
+
+// slowest returns the least rate of any plan, and what a clock reads at a real time if it has the oldest plan but for that rate.
+// No mix of the plans leads a clock below that.
+func (o *outstanding) slowest(real int64) (rate float64, clock int64) {
+	oldest := o.plans[0].Plan
+	for i := range o.plans {
+		oldest.Rate = min(oldest.Rate, o.plans[i].Rate)
+	}
+	return oldest.Rate, oldest.At(real)
 }
 
 // centre moves a plan's ramp so that its clock ends halfway between those of the plans that hosts may hold.

@@ -23,6 +23,7 @@ const (
 	// doubles each wakeDoubling, so that their wait is not seen as a jump.
 	wakeRate     = 1.0 / 64
 	wakeDoubling = 12 * millisecond
+	wakeTime     = doublings * wakeDoubling
 )
 
 // A steering turns a Plan into one host's curve.

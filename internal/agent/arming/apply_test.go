@@ -24,6 +24,7 @@ type idleHost struct{}
 
 func (idleHost) Follow(hostapi.Orders, bool)                           {}
 func (idleHost) Prepare(hostapi.ApplyRequest, []hostapi.Intent) func() { return func() {} }
+func (idleHost) AllowHolds()                                           {}
 func (idleHost) ExpectSnapshots()                                      {}
 func (idleHost) FlushHits(context.Context, func(int) bool)             {}
 func (idleHost) Describe(*hostapi.Inventory)                           {}

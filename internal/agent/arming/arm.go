@@ -43,6 +43,8 @@ type Host interface {
 	Follow(next hostapi.Orders, newRoster bool)
 	// Prepare comes before a patch that is not out of date, and done once the members are armed.
 	Prepare(request hostapi.ApplyRequest, added []hostapi.Intent) (done func())
+	// AllowHolds comes before a breakpoint that stops is armed. It returns once no promise of the host's keeps a hit from holding the clock.
+	AllowHolds()
 	// ExpectSnapshots comes before a new breakpoint that takes them is armed.
 	ExpectSnapshots()
 	// FlushHits waits until the coordinator has every hit so far of some breakpoints.
@@ -104,6 +106,11 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 	wanted := maps.Clone(a.config.Orders.Get().Intents.ByID)
 	maps.DeleteFunc(wanted, func(_ int, intent hostapi.Intent) bool { return intent.Disabled || !intent.Covers(m.Group) })
 	changed = m.DisarmAllBut(wanted)
+	canStop := false
+	for _, intent := range wanted {
+		canStop = canStop || intent.CanStop() && m.Traps != nil
+	}
+	m.CannotStop.Store(!canStop)
 	a.markMessages(m)
 	a.config.Gate.Mark(m)
 
@@ -121,6 +128,9 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 	plans, err := a.config.Plans.Get(m, goals)
 	if err != nil && !m.Replanning.Swap(true) {
 		time.AfterFunc(replanPause, func() { a.armAgain(m) })
+	}
+	if canStop {
+		a.config.Host.AllowHolds()
 	}
 	for id, intent := range wanted {
 		s := members.Site{Goal: intent.Goal(), Edition: a.config.Orders.Edition(id, intent.Condition)}

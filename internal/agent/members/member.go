@@ -40,6 +40,7 @@ type Member struct {
 	Awaited       atomic.Bool // and running code may be waiting for it, as for a command
 	ListedIn      uint64      // the serial of an inventory that has it
 	Exited        atomic.Bool
+	CannotStop    atomic.Bool            // no breakpoint that stops is meant for it
 	Sandboxed     atomic.Pointer[string] // what its seccomp filters keep on real time
 	Unstopped     atomic.Pointer[string] // why the latest pause could not stop it
 	PluginProblem atomic.Pointer[string] // why one cannot be read
@@ -76,6 +77,11 @@ func (t *Table) All() []*Member {
 
 func (t *Table) Living() []*Member {
 	return slices.DeleteFunc(slices.Clone(t.All()), func(m *Member) bool { return m.Exited.Load() })
+}
+
+// CanStop reports whether a breakpoint in some member may stop the fleet.
+func (t *Table) CanStop() bool {
+	return t.Find(func(m *Member) bool { return !m.CannotStop.Load() }) != nil
 }
 
 // LivingPids returns the set of the living members' pids.

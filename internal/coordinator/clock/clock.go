@@ -86,6 +86,7 @@ func (c *Clock) UpdateDemand(commands int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.commands += commands
+	c.ExpectHoldsAnywhere(c.commands > 0) // a step may end in any process
 	c.WantStops((c.commands > 0 || c.isAlwaysNeeded()) && len(c.Unjoined()) == 0)
 }
 

@@ -100,6 +100,11 @@ func (c *Coordinator) Relearn() { c.do(c.core.Relearn) }
 // WantStops engages the horizon, or lifts it after a second. It never ends a pause.
 func (c *Coordinator) WantStops(wanted bool) { c.do(func() { c.core.WantStops(wanted) }) }
 
+// ExpectHoldsAnywhere says whether hosts that are not armed may have to hold their clocks too.
+func (c *Coordinator) ExpectHoldsAnywhere(expected bool) {
+	c.do(func() { c.core.ExpectHoldsAnywhere(expected) })
+}
+
 // CatchUp makes the clock gain on real time whenever the horizon is lifted.
 func (c *Coordinator) CatchUp(on bool) { c.do(func() { c.core.CatchUp(on) }) }
 

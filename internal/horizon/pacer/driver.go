@@ -2,6 +2,7 @@ package pacer
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,7 +41,7 @@ func (d *driver) start() (err error) {
 		var m horizon.Message
 		d.link.receive(func(datagrams [][]byte) {
 			d.do(func() {
-				for _, datagram := range datagrams {
+				for _, datagram := range slices.Backward(datagrams) { // after a stall, the newest makes the others needless
 					if d.link.open(datagram, &m) {
 						d.machine.Receive(&m)
 					}

@@ -26,6 +26,9 @@ type HostConfig struct {
 	Severed     bool // see SetSevered
 	Log         *slog.Logger
 
+	// IsArmed reports whether something may hold the clock. It must take no lock. Nil means always.
+	IsArmed func() bool
+
 	// Freeze and Thaw act on the host's processes while the clock is held, and
 	// confirm by returning. They run one at a time, on a goroutine of their own,
 	// and may call the Host. Either may come twice in a row. If Thaw calls Stop,
@@ -41,6 +44,7 @@ type Host struct {
 
 	running  bool
 	awaiting bool // the brake
+	promised bool
 	brakes   int
 	task     horizon.Task
 	changed  notify.Signal
@@ -61,7 +65,7 @@ func StartHost(cfg HostConfig) (*Host, error) {
 	l.setAddress(horizon.CoordinatorID, cfg.Coordinator)
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &Host{synced: make(chan struct{}), cancel: cancel, core: horizon.NewHost(horizon.HostConfig{
-		ID: cfg.ID, Life: unique(), Page: page{cfg.Page, l.log}, Network: l, Wall: wall, Busy: cfg.Busy,
+		ID: cfg.ID, Life: unique(), Page: page{cfg.Page, l.log}, Network: l, Wall: wall, Busy: cfg.Busy, IsArmed: cfg.IsArmed,
 	})}
 	h.core.SetSevered(cfg.Severed)
 	h.driver = driver{link: l, machine: h.core, real: cfg.Page.Real, settled: h.announce}
@@ -78,9 +82,9 @@ func (h *Host) announce() {
 		h.isSynced = true
 		close(h.synced)
 	}
-	running, awaiting, task := h.core.Running(), h.core.AwaitsBrake(), h.core.Task()
-	if running != h.running || awaiting != h.awaiting || task != h.task {
-		h.running, h.awaiting, h.task = running, awaiting, task
+	running, awaiting, promised, task := h.core.Running(), h.core.AwaitsBrake(), h.core.IsPromised(), h.core.Task()
+	if running != h.running || awaiting != h.awaiting || promised != h.promised || task != h.task {
+		h.running, h.awaiting, h.promised, h.task = running, awaiting, promised, task
 		h.changed.Broadcast()
 	}
 }
@@ -167,6 +171,14 @@ func (h *Host) Over() uint32 {
 
 // WaitRunning waits until a process may start.
 func (h *Host) WaitRunning(ctx context.Context) error { return h.changed.Until(ctx, h.Running) }
+
+// AwaitPromise waits until no promise keeps the clock from being held. That takes at most two tolerances once IsArmed is true.
+func (h *Host) AwaitPromise(ctx context.Context) error {
+	return h.changed.Until(ctx, func() (over bool) {
+		h.do(func() { over = !h.core.IsPromised() }) // which also sets the alarm for its end
+		return over
+	})
+}
 
 // Brake slows the fleet's clock until release is called. It returns once the clock
 // is slow, or cannot be slowed, or ctx ends.

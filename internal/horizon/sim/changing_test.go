@@ -19,7 +19,8 @@ type network struct {
 	weather  Weather
 	changing time.Duration
 	// isolated is how far apart a host that is cut off from everyone may end: the tolerance, or else one round.
-	isolated time.Duration
+	isolated   time.Duration
+	armedEvery int // as in a Script
 }
 
 var networks = []network{
@@ -40,7 +41,7 @@ func (n network) worstWhileChanging(t *testing.T, faults func(at time.Duration) 
 		for i := range moments {
 			at := change + length*i/moments
 			s := fleet(n.hosts, n.slow, at+11*sec, append(faults(at), Step{At: disarm, Op: Disarm})...)
-			s.Seed, s.Weather = uint64(i), n.weather
+			s.Seed, s.Weather, s.ArmedEvery = uint64(i), n.weather, n.armedEvery
 			if change == arm && s.Steps[1].Op == Stall {
 				s.Length = at + 3*sec
 			}

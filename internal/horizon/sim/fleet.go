@@ -96,6 +96,33 @@ type host struct {
 	hit     bool // a thread is parked at a stopping breakpoint
 	shown   bool // and the fleet has been frozen for it
 	working bool
+
+	armedUntil time.Duration
+}
+
+func (h *host) isAlwaysArmed() bool { return int(h.id-1)%max(h.w.script.ArmedEvery, 1) == 0 }
+
+func (h *host) isArmed() bool { return h.isAlwaysArmed() || h.w.now < h.armedUntil }
+
+// armFor makes a hit happen as soon as the host has been armed for it.
+func (h *host) armFor(hit Step) {
+	h.armedUntil = h.w.now + time.Second
+	h.do(func() {
+		if h.core.IsPromised() {
+			h.w.after(bellDelay, func() { h.armFor(hit) })
+		} else {
+			h.trap(hit)
+		}
+	})
+}
+
+func (h *host) trap(s Step) {
+	if h.busy && !h.frozen && h.page.Hold() {
+		if s.Op == Hit {
+			h.hit, h.w.judge.hitAt = true, h.w.now
+		}
+		h.w.after(bellDelay+s.For, func() { h.do(h.answerBell) })
+	}
 }
 
 func newHost(w *world, id horizon.HostID) *host {
@@ -110,7 +137,7 @@ func (h *host) start() {
 		h.page.Set(h.wall())
 	}
 	h.core = horizon.NewHost(horizon.HostConfig{
-		ID: h.id, Life: h.w.random.Uint64(), Page: h.page, Network: h, Wall: h.wall, Busy: h.busy,
+		ID: h.id, Life: h.w.random.Uint64(), Page: h.page, Network: h, Wall: h.wall, Busy: h.busy, IsArmed: h.isArmed,
 	})
 	peers := make([]horizon.HostID, len(h.w.hosts))
 	for i, peer := range h.w.hosts {
@@ -179,11 +206,10 @@ func (h *host) apply(s Step) {
 	w := h.w
 	switch s.Op {
 	case Hit, FalseHit:
-		if h.busy && !h.frozen && h.page.Hold() {
-			if s.Op == Hit {
-				h.hit, w.judge.hitAt = true, w.now
-			}
-			w.after(bellDelay+s.For, func() { h.do(h.answerBell) })
+		if h.isAlwaysArmed() {
+			h.trap(s)
+		} else {
+			h.armFor(s)
 		}
 	case Enter:
 		h.enter(s.For)

@@ -19,6 +19,8 @@ type page struct {
 	repaid    int64
 	gateOpens int64 // in fleet time
 	written   time.Duration
+	// engagedUntil is the curve's HoldUntil or, if a promise refuses holds, the end of its wait at the ceiling.
+	engagedUntil int64
 }
 
 func (p *page) Now() (fleet int64, held bool) {
@@ -47,7 +49,7 @@ func (p *page) Set(fleet int64) {
 		p.w.judge.fail(Jump, fmt.Sprintf("host %d was stepped under its processes", p.id))
 	}
 	p.curve, p.held = clock.Curve{Segments: []clock.Segment{{Real: p.Real(), Fleet: fleet, Rate: 1}}}, false
-	p.repaid = 0
+	p.repaid, p.engagedUntil = 0, 0
 }
 
 func (p *page) Repaid() int64 { return p.repaid }
@@ -66,7 +68,15 @@ func (p *page) Update(plan func(real, fleet int64) clock.Curve) {
 	p.w.judge.checkCurve(p.host, c, real, fleet)
 	p.curve = clock.Curve{Segments: append(p.curve.Segments[:0], c.Segments...), HoldUntil: c.HoldUntil}
 	p.held, p.heldAt, p.written = held && (p.pinned || real < c.HoldUntil), real, p.w.now
+	p.engagedUntil = c.HoldUntil
+	for i, s := range c.Segments[1:] {
+		if c.Segments[i].Rate == 0 && p.core.IsPromised() && p.core.MayStop() {
+			p.engagedUntil = s.Real
+		}
+	}
 }
+
+func (h *host) isEngaged() bool { return h.Real() < h.page.engagedUntil }
 
 func (p *page) CloseGate(until int64) { p.gateOpens = until }
 

@@ -52,13 +52,15 @@ func agreement(s Script) time.Duration {
 }
 
 // Engineers arm, stop, step and clear at random, while agents stall for up to 300 ms and nothing else fails.
-func TestRandomStallsNeverPassTheTolerance(t *testing.T) {
+func TestRandomStallsNeverPassTheTolerance(t *testing.T) { checkRandomStalls(t, networks, 1) }
+
+func checkRandomStalls(t *testing.T, networks []network, armedEvery int) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, n := rand.New(rand.NewPCG(seed, 3)), networks[seed%uint64(len(networks))]
 			s := fleet(n.hosts, n.slow, turmoil+5*sec)
-			s.Seed, s.Weather = seed, n.weather
+			s.Seed, s.Weather, s.ArmedEvery = seed, n.weather, armedEvery
 			s.Steps = slices.DeleteFunc(Random(seed, n.hosts).Steps, func(s Step) bool { return slices.Contains(faults, s.Op) || s.Op == CatchUp })
 			for host := 2; host <= 6; host++ {
 				longestGap := sec << r.IntN(4)
