@@ -100,7 +100,7 @@ func (c *Coordinator) hasten(now int64) {
 func (c *Coordinator) stepRamp(now int64) (building bool) {
 	r, g := &c.ramp, &c.grant
 	distant := c.isRampDistant(now)
-	if !distant && c.isHostAway(now) {
+	if hasGivenUp := c.phase == Lifting && c.view.silent > 0; c.isHostAway(now) && (!distant || hasGivenUp) {
 		r.centre(&g.Plan)
 		return false
 	}

@@ -101,6 +101,16 @@ func TestHostsAreSentToTheMiddleInTime(t *testing.T) {
 	atMost(t, "skew", clean(t, s).WorstSkew, horizon.DefaultTolerance)
 }
 
+// A ramp that was first shortened would have to begin over a doubling later than the isolated host's, to end in the middle.
+func TestAFarFleetKeepsItsRampLongForASilentHost(t *testing.T) {
+	const us = time.Microsecond
+	clean(t, Script{
+		Seed: 1673, Hosts: 7, Drift: 50e-6, Thaw: 12700 * us, Length: 35 * sec,
+		Links: map[int]Link{5: {Down: 300 * ms, Up: 300 * ms, Loss: 0.05, Repeat: 0.02}},
+		Steps: []Step{{At: 4456220 * us, Op: Disarm}, {At: 16672940 * us, Op: Arm}, {At: 20868500 * us, Op: Isolate, Host: 1, For: time.Hour}},
+	})
+}
+
 // Some host is stalled at nearly every moment, from before the breakpoint is set.
 func TestAFleetEngagesAndStaysPausedThoughHostsStallInTurn(t *testing.T) {
 	for _, n := range networks {
