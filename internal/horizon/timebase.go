@@ -24,6 +24,7 @@ type timebase struct {
 	samples int
 	best    sample // the bounds of all samples, while it settles
 	byWall  int64  // the offset by the wall clocks, likewise
+	scatter int64  // how far off that may be
 	wallOff int64  // how far the wall clocks differ at least, by the last sample
 
 	path   int64 // the round trip of the path whose bias is known
@@ -51,7 +52,10 @@ func (t *timebase) add(s sample, byWall, wallScatter int64) {
 	if t.samples == 1 || t.best.low > t.best.high {
 		t.best, t.byWall = s, byWall
 	}
-	t.offset = t.best.choose(t.byWall, wallScatter)
+	if abs(byWall-t.byWall) <= wallError { // nor is the scatter that a step causes
+		t.scatter = wallScatter
+	}
+	t.offset = t.best.choose(t.byWall, t.scatter)
 	t.learnPath(s)
 }
 
