@@ -25,6 +25,9 @@ const (
 	// longestRound leaves each step something to gain on the passing of time.
 	longestRound = longestStep - 100*millisecond
 
+	// easedReaches is the round, in reaches, above which clocks slow down before a booked ceiling.
+	easedReaches = 3
+
 	// trialRounds are measured before the ramp is begun. They are enough for one stall to be left out.
 	trialRounds = 5
 	// quickTrial is how long a fleet is tried by its usual rounds, and after that by its stalls.
@@ -185,7 +188,11 @@ func (c *Coordinator) beginRamp(now int64) {
 	// What a stall would reach of the time after the ceiling is gained only by short steps.
 	used := min(1, float64(r.booked)/float64(c.reach()))
 	covering := int64(used * float64(stallCover))
-	g.Ceiling = max(g.Ceiling, g.Fleet+max(covering+passing, covering+int64((1-used)*float64(building)), building))
+	// A far host may be wrong about real time by half a round. It would find the others silent for as long, if they stopped dead.
+	if c.pace.quick > easedReaches*c.reach() {
+		g.Easing = c.pace.quick / 3
+	}
+	g.Ceiling = max(g.Ceiling, g.Fleet+g.Easing+max(covering+passing, covering+int64((1-used)*float64(building)), building))
 	g.Rate, c.pace.rate = 1, 1 // as it is anyway, with the last ramp over
 	r.restart(&g.Plan, length)
 }

@@ -33,7 +33,7 @@ func (o *outstanding) sentAt(start int64) *Plan {
 
 // add notes a plan that is about to be sent, unless it only goes on from the last.
 func (o *outstanding) add(p *Plan) {
-	if last := o.last(); last.Release != p.Release || last.Full != p.Full || last.Ceiling != p.Ceiling || last.Rate != p.Rate {
+	if last := o.last(); last.Release != p.Release || last.Full != p.Full || last.Ceiling != p.Ceiling || last.Rate != p.Rate || last.Easing != p.Easing {
 		o.plans = append(o.plans, sentPlan{*p, o.carried})
 	}
 }

@@ -111,6 +111,16 @@ func TestAFarFleetKeepsItsRampLongForASilentHost(t *testing.T) {
 	})
 }
 
+// No round trip can show that the far host's wall clock is wrong, so its clock is that far behind until the horizon engages.
+func TestClocksThatDisagreeMeetGently(t *testing.T) {
+	for _, wrong := range []time.Duration{-250 * ms, -110 * ms, 110 * ms} {
+		r := clean(t, fleet(2, delayed(300*ms), 16*sec, Step{Op: StepWall, Host: 2, By: wrong}))
+		if r.WorstSkew < wrong.Abs()/2 || !r.Status.Engaged {
+			t.Errorf("a wall clock that is off by %v gave a skew of %v, and it ends %v", wrong, r.WorstSkew, r.Status.Phase)
+		}
+	}
+}
+
 // Some host is stalled at nearly every moment, from before the breakpoint is set.
 func TestAFleetEngagesAndStaysPausedThoughHostsStallInTurn(t *testing.T) {
 	for _, n := range networks {
