@@ -10,14 +10,17 @@ type outstanding struct {
 type sentPlan struct {
 	Plan
 	carried int64
+	final   int64 // the clock less real time, once the ramp is over
 }
+
+func (o *outstanding) sent(p *Plan) sentPlan { return sentPlan{*p, o.carried, p.final()} }
 
 // restart gives a plan a ramp of some length, just where it has no effect. No host may hold one that has.
 func (o *outstanding) restart(p *Plan, length int64) {
 	p.Release = min(p.Release, p.Start)
 	p.Full = p.guidedUntil()
 	p.Release = p.Full - length
-	o.plans = append(o.plans[:0], sentPlan{*p, o.carried})
+	o.plans = append(o.plans[:0], o.sent(p))
 }
 
 func (o *outstanding) last() *Plan { return &o.plans[len(o.plans)-1].Plan }
@@ -34,7 +37,7 @@ func (o *outstanding) sentAt(start int64) *Plan {
 // add notes a plan that is about to be sent, unless it only goes on from the last.
 func (o *outstanding) add(p *Plan) {
 	if last := o.last(); last.Release != p.Release || last.Full != p.Full || last.Ceiling != p.Ceiling || last.Rate != p.Rate || last.Easing != p.Easing {
-		o.plans = append(o.plans, sentPlan{*p, o.carried})
+		o.plans = append(o.plans, o.sent(p))
 	}
 }
 
@@ -113,9 +116,11 @@ func (o *outstanding) slowest(real int64) (rate float64, clock int64) {
 // centre moves a plan's ramp so that its clock ends halfway between those of the plans that hosts may hold.
 // A ramp that has begun gets only part of the way with each call.
 func (o *outstanding) centre(p *Plan) {
-	end := p.Start + lead + longestRamp
-	lowest, highest := o.span(end)
-	ahead := p.At(end) - lowest - (highest-lowest)/2
+	lowest, highest := never, -never
+	for i := range o.plans {
+		lowest, highest = min(lowest, o.plans[i].final), max(highest, o.plans[i].final)
+	}
+	ahead := p.final() - lowest - (highest-lowest)/2
 	if abs(ahead) > agreeable && p.Full > p.guidedUntil() {
 		p.Release, p.Full = p.Release+ahead, p.Full+ahead
 	}
