@@ -43,7 +43,15 @@ func TestAPromiseThatIsNotKeptIsCaught(t *testing.T) {
 
 func TestRandomScriptsWithPromises(t *testing.T) {
 	checkRandomScripts(t, func(s Script) Script {
-		s.ArmedEvery, s.Weather = 4, Weather{Delay: time.Duration(2+s.Seed%7) * ms}
+		s.ArmedEvery = 4
+		if len(s.Links) == 0 {
+			s.Links[2] = Link{}
+		}
+		for host, link := range s.Links { // a near fleet would be asked for none
+			if link.Down == 0 {
+				s.Steps = append(s.Steps, Step{At: sec, Op: Delay, Host: host, For: turmoil, By: time.Duration(3+(int(s.Seed)+host)%8) * ms})
+			}
+		}
 		return s
 	})
 }
