@@ -45,9 +45,13 @@ func startRelays(t *testing.T) relays {
 }
 
 func (r relays) launch(host *fleettest.Host, name string, next ...string) string {
+	return r.launchIn(host, name, name, next...)
+}
+
+func (r relays) launchIn(host *fleettest.Host, group, name string, next ...string) string {
 	file := filepath.Join(r.Dir, name+".address")
 	program := rig.Program(rig.Lull(), "e2e/waiting/testdata/relay", "--debug-main")
-	rig.Must(host.Launch(name, name, append([]string{program, file}, next...)...))
+	rig.Must(host.Launch(group, name, append([]string{program, file}, next...)...))
 	var address []byte
 	rig.Until(r.T, "the relay listens", func() bool {
 		address, _ = os.ReadFile(file)
