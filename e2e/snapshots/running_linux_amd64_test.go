@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -76,14 +77,66 @@ func TestALargeProcessIsCopiedInAPauseOrInPart(t *testing.T) {
 	equal(t, "its request's value", u.Print("r.URL.RawQuery", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"from=c7"`)
 	far, err := u.Run(t.Context(), "print", "main.ballast[50][70000]", "--hit", hit.ID, "--process", "front")
 	has(t, fmt.Sprint(far, err), "not captured")
+	equal(t, "whether it leaves its breakpoint", hit.LetGo, true)
+	awaitArmed(u, b.ID)
+	has(t, a.ask(6)(), "21c6")
+	retaken := awaitStored(u, awaitHit(u, b.ID, 1))
 
 	b = rig.Ask[api.Breakpoint](u, "break", "front", fmt.Sprint("main.go:", lineOf("// ASK")), "--snapshot")
 	has(t, b.Warning, "its snapshots pause the fleet", "front")
 	has(t, a.ask(8)(), "27c8")
-	for _, hit := range []api.Hit{awaitHits(u, b.ID)[0], a.take(u, 9, "router", route, "--snapshot", "--pause")} {
+	for _, hit := range []api.Hit{retaken, awaitHits(u, b.ID)[0], a.take(u, 9, "router", route, "--snapshot", "--pause")} {
 		equal(t, "a far value", awaitStored(u, hit).Note+u.Print("main.ballast[50][70000]", "--hit", hit.ID, "--process", "front"), "51")
 	}
-	has(t, u.Do("snapshots"), " ran ", " paused ", " paused ")
+	has(t, u.Do("snapshots"), " ran ", " paused ", " paused ", " paused ")
+}
+
+func awaitArmed(u rig.User, breakpoint int) {
+	rig.Until(u.T, "the breakpoint is armed", func() bool {
+		return slices.ContainsFunc(rig.Ask[api.BreakpointList](u, "breakpoints").Breakpoints, func(b api.Breakpoint) bool {
+			return b.ID == breakpoint && b.Armed == 1 && b.Warning == ""
+		})
+	})
+}
+
+func TestALargeCallerIsWholeAtOnce(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u := a.Admin
+	fleettest.Stop(a.processes[0])
+	a.launch(0, "front", 110, 0)
+	for city := range 2 {
+		hit := awaitStored(u, a.take(u, city, "router", route, "--snapshot"))
+		equal(t, "a far value", hit.Note+u.Print("main.ballast[50][70000]", "--hit", hit.ID, "--process", "front"), "51")
+	}
+}
+
+func TestAFarCallerIsWhole(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{Proxies: true, CoordinatorArgs: []string{"--snapshot-wait", hostapi.DefaultSnapshotWait.String()}}, 0)
+	u := a.Admin
+	a.Network.Set("h1", fleettest.Conditions{Delay: 25 * time.Millisecond})
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
+	has(t, b.Warning, "its snapshots pause the fleet", "ms away")
+	has(t, a.ask(7)(), "24c7")
+	hit := awaitHits(u, b.ID)[0]
+	equal(t, "a caller's value", hit.Note+u.Print("from", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"c7"`)
+}
+
+func TestACallerThatIsLostWhileStoringLeavesTheBreakpoint(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u := a.Admin
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
+	killReader := a.haltReader()
+	has(t, a.ask(7)(), "24c7")
+	hit := awaitHits(u, b.ID)[0]
+	rig.Check(t, syscall.Kill(rig.Must(a.Hosts[0].AgentPID(t.Context())), syscall.SIGKILL))
+	killReader()
+	hit = awaitStored(u, hit)
+	equal(t, "whether it is kept, and leaves its breakpoint", hit.Kept && hit.LetGo, true)
+	has(t, hit.Note, "front: ", "the breakpoint stays")
+	awaitArmed(u, b.ID)
 }
 
 func TestARequestWaitsForNoSlowHost(t *testing.T) {
@@ -117,6 +170,8 @@ func TestARequestWaitsForNoSlowHost(t *testing.T) {
 	if gap := frames[len(frames)-1].Gap; gap != api.GapTooLate && gap != api.GapUnreachable {
 		t.Errorf("its caller is %q", gap)
 	}
+	equal(t, "whether it leaves its breakpoint", late.LetGo, true)
+	u.Do("clear", fmt.Sprint(b.ID))
 
 	b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
 	has(t, askWhileHalted(1, 7), "24c7")
@@ -181,7 +236,8 @@ func TestWithTheDefaultWaitASnapshotIsWholeOrSaysWhyNot(t *testing.T) {
 			equal(t, "whether it leaves its breakpoint", hit.LetGo && len(rig.Ask[api.BreakpointList](u, "breakpoints").Breakpoints) == 1, true)
 			u.Do("clear", fmt.Sprint(hit.Breakpoint))
 		case hit.Note != "":
-			has(t, hit.Note, "front: not copied, since")
+			has(t, hit.Note, "front: not copied, since", "the breakpoint stays")
+			u.Do("clear", fmt.Sprint(hit.Breakpoint))
 		default:
 			equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), fmt.Sprintf(`"c%d"`, city))
 			if list := rig.Ask[api.SnapshotList](u, "snapshots").Snapshots; !list[len(list)-1].Paused {

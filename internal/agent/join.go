@@ -20,6 +20,7 @@ func (a sessionHost) Inventory() hostapi.Inventory { return a.arming.Inventory()
 func (a sessionHost) Memory() uint64 { return vitals.Inode(a.dir.ClockPage()) }
 
 func (a sessionHost) Welcomed(welcome hostapi.Welcome, old, now session.Enrolment) error {
+	a.keeping.FollowLeader(welcome.LedSince)
 	newKey := a.orders.Get().TagKey != welcome.Orders.TagKey
 	if a.arming.TakeOrders(welcome.Orders, welcome.Version); newKey {
 		a.giveTagKey(welcome.Orders.TagKey)

@@ -75,6 +75,8 @@ type Welcome struct {
 	Key     [32]byte `json:"key"` // seals the clock's datagrams
 	Orders  Orders   `json:"orders"`
 	Version uint64   `json:"version"` // of the orders
+	// LedSince tells one leader, or run of a lone coordinator, from the next.
+	LedSince int64 `json:"led_since,omitempty"`
 }
 
 // An Inventory is the state of a host's processes.

@@ -35,8 +35,8 @@ var (
 
 // Calls that make a snapshot while the fleet runs.
 var (
-	// CheckGlance, from the coordinator, says why a glance at some member of a new breakpoint's group would not be whole.
-	CheckGlance = rpc.NewMethod[Intent, string]("agent/check-glance")
+	// CheckGlance, from the coordinator, says of each Go member whether a glance at it would be whole. With false it only makes the round trip.
+	CheckGlance = rpc.NewMethod[bool, []Forkable]("agent/check-glance")
 	// Glance, from the coordinator, keeps a process as it is now, under a name. Dump, RenewDump and DropDump take that name.
 	Glance = rpc.NewMethod[DumpRequest, Glanced]("agent/glance")
 	// LinksAbove returns the links above a caller, as far as its host can follow them by itself.
@@ -47,6 +47,26 @@ var (
 	Sight = rpc.NewMethod[Sighting, api.None]("host/sight")
 	// KeepSighting then makes a snapshot of them, or drops them.
 	KeepSighting = rpc.NewMethod[SightingVerdict, api.None]("host/keep-sighting")
+)
+
+// A Forkable is one member's part of the answer to CheckGlance.
+type Forkable struct {
+	Group string `json:"group"`
+	// HasLinks says that it is from `lull build`, so it can be in the snapshot of another group's hit.
+	HasLinks bool `json:"has_links,omitempty"`
+	// Problem says why a glance at it would not be whole.
+	Problem string `json:"problem,omitempty"`
+}
+
+// A Shortfall is why a snapshot lacks something that another could have. A higher one has more need of a pause.
+type Shortfall int
+
+// The shortfalls.
+const (
+	Whole    Shortfall = iota // or as whole as any can be
+	Lost                      // a host did not answer, or lost its copy
+	Late                      // a caller had gone on before its host was reached
+	Unforked                  // a process could not be copied whole while it ran
 )
 
 // A Sighting is a pass that may be a snapshot's hit. Its agent glances at its process, under its name.
@@ -116,6 +136,8 @@ type Dumped struct {
 	Build target.BuildID `json:"build,omitempty"`
 	Lacks string         `json:"lacks,omitempty"`
 	Hit   *target.Thread `json:"hit,omitempty"` // the thread of the start's hit
+	// NeedsPause says that a pause would mend what it lacks.
+	NeedsPause bool `json:"needs_pause,omitempty"`
 	// Crowded says that the host has little room for more, until its copies are fetched.
 	Crowded bool `json:"crowded,omitempty"`
 }

@@ -31,6 +31,8 @@ type Dump struct {
 	Mapped []image.Range `json:"mapped"`
 	// Lacks says why it does not have all that the process has written.
 	Lacks string `json:"lacks,omitempty"`
+	// NeedsPause says that a copy in a pause would have more.
+	NeedsPause bool `json:"needs_pause,omitempty"`
 
 	// IsShrunk says that each chunk went through Shrink before Compress. Files of format 1 have none that did.
 	IsShrunk bool `json:"is_shrunk,omitempty"`

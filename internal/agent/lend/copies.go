@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,6 +43,7 @@ type Copies struct {
 	forks    forkRoom
 	fitness  fitnesses
 	storing  pace
+	ledSince atomic.Int64 // as in the last welcome
 
 	mu    sync.Mutex
 	bases map[baseKey]*base
@@ -175,7 +177,7 @@ func (a *Copies) dumped(request hostapi.DumpRequest, c *dump.Copy, hit *target.T
 	case err != nil:
 		return hostapi.Dumped{}, err
 	}
-	return hostapi.Dumped{Build: c.Identity.Build, Lacks: c.Lacks, Hit: hit, Crowded: a.buffer.Crowded()}, nil
+	return hostapi.Dumped{Build: c.Identity.Build, Lacks: c.Lacks, NeedsPause: c.NeedsPause, Hit: hit, Crowded: a.buffer.Crowded()}, nil
 }
 
 func (a *Copies) copyMember(m *members.Member, request hostapi.DumpRequest, last *dump.Copy) (*dump.Copy, error) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,7 @@ type glimpse struct {
 // A namedGlimpse waits for the coordinator to have it copied.
 type namedGlimpse struct {
 	*glimpse
+	began   time.Time
 	hit     *target.Thread
 	expiry  *time.Timer
 	preview atomic.Pointer[preview]
@@ -116,7 +118,7 @@ func (t *glances) name(name string, g *glimpse, hit *target.Thread) {
 	t.drop(name)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.byName[name] = &namedGlimpse{glimpse: g, hit: hit, expiry: time.AfterFunc(hostapi.DumpLife, func() { t.drop(name) })}
+	t.byName[name] = &namedGlimpse{glimpse: g, hit: hit, began: time.Now(), expiry: time.AfterFunc(hostapi.DumpLife, func() { t.drop(name) })}
 }
 
 // use returns the glimpse with a name, which then stays for another DumpLife, or nil. Release must follow.
@@ -139,6 +141,35 @@ func (t *glances) drop(name string) {
 	if g != nil {
 		g.expiry.Stop()
 		t.release(g.glimpse)
+	}
+}
+
+func (t *glances) dropAll() {
+	t.mu.Lock()
+	names := slices.Collect(maps.Keys(t.byName))
+	t.mu.Unlock()
+	for _, name := range names {
+		t.drop(name)
+	}
+}
+
+// isBehind reports whether a fork has waited to be copied for far longer than a burst of snapshots explains.
+func (t *glances) isBehind() bool {
+	const long = 30 * time.Second
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, g := range t.byName {
+		if time.Since(g.began) > long {
+			return true
+		}
+	}
+	return false
+}
+
+// FollowLeader ends the forks that were made for an earlier leader, since the new one knows of none.
+func (a *Copies) FollowLeader(ledSince int64) {
+	if a.ledSince.Swap(ledSince) != ledSince {
+		a.glances.dropAll()
 	}
 }
 
@@ -169,24 +200,38 @@ func (a *Copies) whyUnforked(m *members.Member) error {
 }
 
 // CheckGlance answers the call of that name. It also does the work that would make a member's first glance slow.
-func (a *Copies) CheckGlance(_ context.Context, intent hostapi.Intent) (problem string, _ error) {
-	if a.governor.StaysFull() && a.leases.isBehind() { // a pause frees the cores, and more forks would take them from the services
-		return "a host's cores are full, and it is behind with earlier snapshots", nil
+func (a *Copies) CheckGlance(_ context.Context, isWanted bool) (list []hostapi.Forkable, _ error) {
+	if !isWanted {
+		return nil, nil
 	}
+	isBehind := a.glances.isBehind() && a.governor.Load().IsFull() // a pause frees the cores, and more forks would take them from the services
 	for _, m := range a.Members.Living() {
-		if m.Local == nil || !intent.Covers(m.Group) {
+		if m.Local == nil {
 			continue
 		}
-		planned, err := dump.PlanGlance(sourceOf(m))
-		if err != nil { // it has ended
+		_, err := m.Local.CallRecords(m.Local)
+		member := hostapi.Forkable{Group: m.Group, HasLinks: err == nil}
+		err = a.checkGlance(m)
+		switch {
+		case m.Local.Exited():
 			continue
+		case err != nil:
+			member.Problem = fmt.Sprintf("%s: %v", m.Name, err)
+		case isBehind:
+			member.Problem = "a host's cores are full, and it is behind with earlier snapshots"
 		}
-		_, err = planned.SharedFiles()
-		if err = cmp.Or(a.whyUnforked(m), err, planned.CheckShared()); err != nil && !m.Local.Exited() {
-			return fmt.Sprintf("%s: %v", m.Name, err), nil
-		}
+		list = append(list, member)
 	}
-	return "", nil
+	return list, nil
+}
+
+func (a *Copies) checkGlance(m *members.Member) error {
+	planned, err := dump.PlanGlance(sourceOf(m))
+	if err != nil {
+		return nil //nolint:nilerr // it is ending
+	}
+	_, err = planned.SharedFiles()
+	return cmp.Or(a.whyUnforked(m), err, planned.CheckShared())
 }
 
 // Glance answers the call of that name.

@@ -29,7 +29,6 @@ type sharedCopy struct {
 
 type lease struct {
 	*sharedCopy
-	began  time.Time
 	expiry *time.Timer
 	ahead  target.Excerpt // what its request's stack is likely to need
 }
@@ -75,7 +74,7 @@ func (t *leases) lend(name string, at hostapi.Moment, share bool, create func() 
 		}
 	}
 	s.leases++
-	t.byName[name] = &lease{sharedCopy: s, began: time.Now(), expiry: time.AfterFunc(hostapi.DumpLife, func() { t.drop(name) })}
+	t.byName[name] = &lease{sharedCopy: s, expiry: time.AfterFunc(hostapi.DumpLife, func() { t.drop(name) })}
 	t.mu.Unlock()
 	if c, err = s.get(); err != nil {
 		t.mu.Lock()
@@ -83,20 +82,6 @@ func (t *leases) lend(name string, at hostapi.Moment, share bool, create func() 
 		t.unshare(s)
 	}
 	return c, isOwn, err
-}
-
-// isBehind reports whether several copies have waited far longer than one takes to leave.
-func (t *leases) isBehind() bool {
-	const several, long = 2, 20 * time.Second
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	waiting := 0
-	for _, l := range t.byName {
-		if time.Since(l.began) > long {
-			waiting++
-		}
-	}
-	return waiting >= several
 }
 
 // unshare needs t.mu.

@@ -2,6 +2,7 @@ package lend
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"lull.example/lull/internal/base/rpc"
@@ -63,7 +64,7 @@ func (a *Copies) dumpGlanced(ctx context.Context, request hostapi.DumpRequest) (
 	if !request.MayPreview { // so nobody waits for it
 		a.awaitPace(ctx, 0)
 	} else if p := a.beginPreview(g, request.Start); p != nil {
-		return hostapi.Dumped{IsPreview: true, Build: p.Identity.Build, Lacks: p.Lacks, Hit: g.hit}, nil
+		return hostapi.Dumped{IsPreview: true, Build: p.Identity.Build, Lacks: p.Lacks, NeedsPause: p.NeedsPause, Hit: g.hit}, nil
 	}
 	c, err := a.leases.lendBest(request, g.moment, func() (*dump.Copy, error) {
 		source := g.source
@@ -76,6 +77,9 @@ func (a *Copies) dumpGlanced(ctx context.Context, request hostapi.DumpRequest) (
 		c.Finish() // which gives most of its room back
 		a.leases.setAhead(request.Name, g.lookAhead(c, request.Start))
 		a.glances.drop(request.Name)
+	}
+	if errors.Is(err, dump.ErrForkGone) { // which need not happen to the next snapshot
+		err = rpc.Errorf(rpc.Conflict, "%v", err)
 	}
 	return a.dumped(request, c, g.hit, err)
 }

@@ -18,6 +18,7 @@ import (
 type Site struct {
 	Goal      hostapi.Goal
 	Edition   uint8         // of its condition
+	Stops     bool          // a snapshot's breakpoint may come to need a pause
 	Plan      *hostapi.Plan // nil if it is not armed
 	Problem   string
 	Lacks     bool // the member simply is not a program with that location

@@ -107,8 +107,10 @@ type Service struct {
 	Reach        *reach.Service
 	Stacks       *stacks.Service
 
-	plans     plans.Cache
-	finishing sync.Mutex // held through ClearFinished
+	plans      plans.Cache
+	history    snapshotHistory
+	forkChecks forkChecks
+	finishing  sync.Mutex // held through ClearFinished
 }
 
 // addIntent stores a breakpoint, unless its owner was revoked or reached the quota while it was resolved.

@@ -1,20 +1,65 @@
 package breakpoints
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"time"
+	"sync"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator/hosts"
-	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/hostapi"
 )
 
-// A request cannot wait at its breakpoint while the horizon engages. So whether a snapshot needs the fleet's pause is decided when its breakpoint is set.
+// A request cannot wait at its breakpoint while the horizon engages. So whether a snapshot needs the fleet's pause is decided
+// when its breakpoint is set, and again after each snapshot that was not whole.
+
+const (
+	// mostRetakes is how many partial snapshots do not use up a breakpoint. It bounds them while some fault lasts.
+	mostRetakes = 2
+	// mostRoutes bounds the locations whose requests' groups are remembered.
+	mostRoutes = 4096
+)
+
+type location struct{ group, text string }
+
+// snapshotHistory has what earlier snapshots have shown. Its zero value is ready.
+type snapshotHistory struct {
+	mu      sync.Mutex
+	routes  map[location][]string // the groups that a location's snapshots have had
+	retakes map[int]int           // by breakpoint
+}
+
+func (h *snapshotHistory) routeOf(intent hostapi.Intent) []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.routes[location{intent.Group, intent.Location}]
+}
+
+func (h *snapshotHistory) noteRoute(intent hostapi.Intent, groups []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.routes == nil || len(h.routes) > mostRoutes {
+		h.routes = map[location][]string{}
+	}
+	at := location{intent.Group, intent.Location}
+	h.routes[at] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.routes[at], groups))))
+}
+
+// countRetake returns how many a breakpoint has had, with this one.
+func (h *snapshotHistory) countRetake(breakpoint int, standing map[int]hostapi.Intent) int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.retakes == nil {
+		h.retakes = map[int]int{}
+	}
+	maps.DeleteFunc(h.retakes, func(id, _ int) bool {
+		_, stands := standing[id]
+		return !stands
+	})
+	h.retakes[breakpoint]++
+	return h.retakes[breakpoint]
+}
 
 // chooseWay says how an intent's snapshots are taken, if it has any. It returns the reason if it has added the pause.
 func (c *Service) chooseWay(ctx context.Context, intent *hostapi.Intent) (whyPause string) {
@@ -29,37 +74,63 @@ func (c *Service) chooseWay(ctx context.Context, intent *hostapi.Intent) (whyPau
 	return whyPause
 }
 
-// whyPause says why a snapshot in an intent's group cannot be taken while the fleet runs, or is empty.
+// whyPause says why an intent's snapshots might not be whole while the fleet runs, or is empty.
+// Until a location has had a snapshot, any service from `lull build` could be one of its callers.
 func (c *Service) whyPause(ctx context.Context, intent hostapi.Intent) string {
 	members := c.Hosts.Residents(func(p api.Process) bool { return intent.Covers(p.Group) })
 	if !slices.ContainsFunc(members, isGo) {
 		return "no member runs yet, so there is no telling how large they are"
 	}
+	route := c.history.routeOf(intent)
+	mayBeOnRoute := func(group string) bool { return intent.Covers(group) || route == nil || slices.Contains(route, group) }
 	links := map[*hosts.Link]bool{}
-	for _, member := range members {
+	for _, member := range c.Hosts.Residents(func(p api.Process) bool { return !p.NotGo && mayBeOnRoute(p.Group) }) {
 		if !member.Link.IsSilent() {
 			links[member.Link] = true
 		}
 	}
-	return cmp.Or(reach.Each(slices.Collect(maps.Keys(links)), func(host *hosts.Link) string { return whyPauseOn(ctx, host, intent) })...)
-}
-
-// whyPauseOn takes a host for far if every one of several round trips is slow, since a busy one has quick ones too.
-func whyPauseOn(ctx context.Context, host *hosts.Link, intent hostapi.Intent) string {
-	const trips, silence = 5, 2 * time.Second
-	ask := func() (problem string, took time.Duration, err error) {
-		ctx, cancel := context.WithTimeout(ctx, silence)
-		defer cancel()
-		began := time.Now()
-		problem, err = hosts.Ask(ctx, hostapi.CheckGlance, hosts.Resident{Link: host}, intent)
-		return problem, time.Since(began), err
-	}
-	quickest := silence
-	for range trips {
-		problem, took, err := ask()
-		if quickest = min(quickest, took); problem != "" || err != nil || took < intent.ParkLimit() {
-			return problem
+	why := ""
+	for _, member := range c.forkChecks.of(ctx, slices.Collect(maps.Keys(links)), intent.ParkLimit(), route == nil) {
+		switch {
+		case member.Problem == "":
+		case intent.Covers(member.Group):
+			return member.Problem
+		case member.HasLinks && mayBeOnRoute(member.Group):
+			why = "its requests may pass through " + member.Group + ", and " + member.Problem
 		}
 	}
-	return fmt.Sprintf("host %s is %d ms away", host.Name, quickest.Milliseconds())
+	return why
+}
+
+// ReviewSnapshot learns from a breakpoint's snapshot, which has processes of some groups. It reports whether the next pass
+// should take the place of one that is not whole. If that pass needs a pause, it can have one by the time this returns.
+func (c *Service) ReviewSnapshot(ctx context.Context, id int, groups []string, shortfall hostapi.Shortfall) (isRetaken bool) {
+	standing := c.Orders.Get().Intents.ByID
+	intent, stands := standing[id]
+	if !stands {
+		return false
+	}
+	if shortfall == hostapi.Whole {
+		c.history.noteRoute(intent, groups)
+		return false
+	}
+	retakes := c.history.countRetake(id, standing)
+	if !intent.Pause && (shortfall == hostapi.Unforked || shortfall == hostapi.Late && retakes == mostRetakes) {
+		c.addPause(ctx, id, intent)
+	}
+	return retakes <= mostRetakes
+}
+
+func (c *Service) addPause(ctx context.Context, id int, intent hostapi.Intent) {
+	intent.Pause, intent.Disabled = true, intent.Disabled && !intent.Spent
+	defer c.needStops(intent)()
+	c.awaitStops(ctx, intent)
+	version := c.Orders.Change(func(orders *hostapi.Orders) {
+		if intent, stands := orders.Intents.ByID[id]; stands {
+			intent.Pause, intent.Revision = true, nextRevision(intent)
+			orders.Intents = orders.Intents.With(id, intent)
+		}
+	})
+	c.Clock.UpdateDemand(0)
+	c.Hosts.AwaitApplied(ctx, version)
 }

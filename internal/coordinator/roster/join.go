@@ -58,7 +58,7 @@ func (r *Roster) Join(ctx context.Context, request hostapi.JoinRequest) (hostapi
 	r.config.HostsChanged()
 	slog.Info("host joined", "host", link.Name, "address", address)
 	welcome := hostapi.Welcome{ID: link.ID, Name: link.Name, Key: r.config.Tickets.ClockKey(orders), Orders: orders.Orders, Version: orders.Version}
-	welcome.Orders.Commit = r.commit()
+	welcome.Orders.Commit, welcome.LedSince = r.commit(), r.began.UnixNano()
 	return welcome, nil
 }
 

@@ -45,9 +45,10 @@ type copied struct {
 	name string
 	base *copied
 	// These are final once its gathering's work is over.
-	isMade    bool
-	failure   error                // why it was not made
-	previewed *hostapi.DumpRequest // nil unless its host has only a fork so far
+	isMade     bool
+	needsPause bool
+	failure    error                // why it was not made
+	previewed  *hostapi.DumpRequest // nil unless its host has only a fork so far
 
 	lacks    atomic.Pointer[string] // set once it is made
 	isInFile atomic.Bool            // with its block, so its host may drop it
@@ -143,7 +144,7 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 		if reply.Unchanged && c.base != nil {
 			g.members[id] = c.base
 		} else {
-			c.isMade, c.Build = true, string(reply.Build)
+			c.isMade, c.Build, c.needsPause = true, string(reply.Build), reply.NeedsPause
 			c.lacks.Store(&reply.Lacks)
 			if reply.IsPreview {
 				c.previewed = &request

@@ -51,7 +51,7 @@ func (c *Service) awaitReadableHit(ctx context.Context, hit string) (hostapi.Tak
 		_ = notify.Await(ctx, readable.(chan struct{})) // AwaitStored meets any error
 	}
 	if r := c.Backlog.Find(hit); r != nil {
-		return hostapi.Taken{Kept: true, Storing: true, Note: r.Moment.Hit.Note}, nil
+		return hostapi.Taken{Kept: true, Storing: true, Note: r.Moment.Hit.Note, LetGo: r.Moment.Hit.LetGo}, nil
 	}
 	return c.awaitOutcome(ctx, hit)
 }
@@ -73,7 +73,7 @@ func (c *Service) awaitOutcome(ctx context.Context, hit string) (hostapi.Taken, 
 	}
 	c.Snapshots.TakeArrivals(c.Blobs.Arrivals()) // the last leader may have stored it
 	if kept := c.Snapshots.Find(hit); kept != nil {
-		return hostapi.Taken{Kept: true, Note: kept.Moments[0].Hit.Note}, nil
+		return hostapi.Taken{Kept: true, Note: kept.Moments[0].Hit.Note, LetGo: kept.Moments[0].Hit.LetGo}, nil
 	}
 	if failure == nil { // it has been discarded since
 		return hostapi.Taken{Kept: true}, nil
@@ -191,6 +191,8 @@ type Service struct {
 	Reach     *reach.Service
 	Stacks    *stacks.Service
 	Backlog   *backlog.Backlog
+	// Review is breakpoints.Service.ReviewSnapshot.
+	Review func(ctx context.Context, breakpoint int, groups []string, shortfall hostapi.Shortfall) (isRetaken bool)
 
 	copying   sync.Map // by hit, a channel that is closed once its snapshot can be read
 	sightings sync.Map // of *sighting, by name, until their verdicts

@@ -34,16 +34,17 @@ const firstReading = 100 * time.Millisecond
 // Only its gatherings need the processes to stand still. Each copy then waits on its host, where it can be read, until it is moved.
 type taking struct {
 	*Service
-	job     floor.JobBegun
-	ctx     context.Context // of its moves, which outlast the calls that begin them
-	cancel  context.CancelFunc
-	began   time.Time
-	record  string // its hit's id, if it has steps
-	draft   func() (*snapshots.Kept, error)
-	held    time.Duration
-	moments []*gathering
-	moves   sync.WaitGroup
-	last    sync.Map // of *copied, by incarnation
+	job       floor.JobBegun
+	ctx       context.Context // of its moves, which outlast the calls that begin them
+	cancel    context.CancelFunc
+	began     time.Time
+	record    string // its hit's id, if it has steps
+	draft     func() (*snapshots.Kept, error)
+	held      time.Duration
+	moments   []*gathering
+	isRetaken bool // see review
+	moves     sync.WaitGroup
+	last      sync.Map // of *copied, by incarnation
 
 	resumed       chan struct{} // closed once its copies may leave their hosts
 	closeReadable func()        // says that it can be read, or never can be before it is stored
@@ -180,6 +181,7 @@ func (t *taking) show(g *gathering) (hide func()) {
 	}
 	moment := g.moment(func(*copied) (snapshot.Block, error) { return snapshot.Block{}, nil })
 	moment.Hit.Kind, moment.Hit.Storing, moment.Hit.Note = api.HitSnapshot, true, joinNotes("", stacks.LacksOf(&moment)...)
+	t.review(g, &moment)
 	t.audit([]snapshot.Moment{moment})
 	locate := func(incarnation uint64) (readerapi.Kept, error) { return g.members[incarnation].locate(draft) }
 	return t.Backlog.Show(&backlog.Readable{Draft: draft, Moment: moment, Locate: locate})
@@ -239,6 +241,7 @@ func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
 	first := &kept.Moments[0]
 	kept.Held, kept.Private = t.held, t.job.Kind == api.JobRescue
 	first.Hit.Kind, first.Hit.Note = api.HitSnapshot, joinNotes(note, stacks.LacksOf(first)...)
+	t.review(t.moments[0], first)
 	if sources := t.sources(kept); len(sources) > 0 {
 		if places, err := t.Snapshots.Append(kept, snapshot.Pack(sources)); err == nil { // or else a checkout must serve
 			kept.Sources = places[0]

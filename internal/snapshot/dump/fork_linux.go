@@ -17,7 +17,8 @@ import (
 // forkPeriod is how often a fork is renewed, and its memory looked at. With ampleMemory to spare, that is a second longer.
 const forkPeriod, ampleMemory = 100 * time.Millisecond, 2 << 30
 
-var errForkGone = errors.New("its fork ended before it was read")
+// ErrForkGone says that a glance has lost its fork.
+var ErrForkGone = errors.New("its fork ended before it was read")
 
 // A fork is a process's memory as it was, as package family describes it.
 type fork struct {
@@ -83,7 +84,7 @@ func (s *spareReadings) of(pid int) int64 {
 func (f *fork) open(ctx context.Context) (*os.File, error) {
 	for !f.isReady() {
 		if ctx.Err() != nil || !f.id.Alive() {
-			return nil, errForkGone
+			return nil, ErrForkGone
 		}
 		notify.Sleep(ctx, time.Millisecond)
 	}
@@ -94,7 +95,7 @@ func (f *fork) open(ctx context.Context) (*os.File, error) {
 	}
 	context.AfterFunc(ctx, func() { _ = memory.Close() })
 	if !f.id.Alive() { // so the pid may be another's
-		return nil, errForkGone
+		return nil, ErrForkGone
 	}
 	return memory, nil
 }

@@ -175,7 +175,7 @@ func (b *Buffer) CopyGlance(g *Glance, whyUnforked error, from Source, options O
 	if err != nil && g.fork != nil && g.from.Roots != nil && !g.fork.isWhole() {
 		unforked := *g
 		unforked.fork, unforked.listed = nil, unforked.layout
-		return b.copyGlance(&unforked, errForkGone, from, options)
+		return b.copyGlance(&unforked, ErrForkGone, from, options)
 	}
 	return c, err
 }
@@ -187,6 +187,7 @@ func (b *Buffer) copyGlance(g *Glance, whyUnforked error, from Source, options O
 		return nil, err
 	}
 	if g.fork == nil {
+		l.needsPause = true
 		l.lacks = fmt.Sprintf("only the %.1f MiB that matter most to its request were copied, since %v; --pause copies more", float64(snapshot.SizeOf(l.wanted))/(1<<20), whyUnforked)
 	}
 	c, err := b.copyOf(from, l, options)
@@ -194,7 +195,7 @@ func (b *Buffer) copyGlance(g *Glance, whyUnforked error, from Source, options O
 		if c != nil {
 			c.Close()
 		}
-		return nil, errForkGone
+		return nil, ErrForkGone
 	}
 	return c, err
 }
@@ -220,6 +221,7 @@ func (g *Glance) layout() (l layout, err error) {
 	l.away = l.wanted // process_vm_readv would make the kernel duplicate each page of a fork
 	l.lacks = cmp.Or(l.lacks, g.parent.lacks)
 	if missed := without(within(g.parent.wanted, g.parent.written), read); len(missed) > 0 {
+		l.needsPause = true
 		l.lacks = fmt.Sprintf("%.1f MiB of its shared memory were not copied, since the fleet was running; --pause copies them", float64(snapshot.SizeOf(missed))/(1<<20))
 	}
 	return l, nil

@@ -38,7 +38,8 @@ type layout struct {
 	// data has those too, and the variables of plugins and libraries.
 	data []image.Range
 	// lacks says if some memory that the process may have written could not be listed.
-	lacks string
+	lacks      string
+	needsPause bool // as in a snapshot.Dump
 }
 
 // A listing is the making of a layout.

@@ -21,7 +21,7 @@ func (b *Buffer) Preview(g *Glance) *Preview {
 	if err != nil || snapshot.SizeOf(l.wanted) > uint64(b.size()) { // the copy meets any error again
 		return nil
 	}
-	return &Preview{snapshot.Dump{Copied: l.wanted, Zero: l.zero, Mapped: l.mapped, Lacks: l.lacks}, g}
+	return &Preview{snapshot.Dump{Copied: l.wanted, Zero: l.zero, Mapped: l.mapped, Lacks: l.lacks, NeedsPause: l.needsPause}, g}
 }
 
 // ReadAt is as a Copy's. What it gives can be trusted only if Check then succeeds.
@@ -40,7 +40,7 @@ func (p *Preview) ReadAt(buf []byte, addr int64) (int, error) {
 // Check fails if the fork has lost its memory.
 func (p *Preview) Check() error {
 	if !p.glance.fork.isWhole() {
-		return errForkGone
+		return ErrForkGone
 	}
 	return nil
 }
