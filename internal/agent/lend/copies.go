@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/orders"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
@@ -72,31 +73,28 @@ func NewCopies(ctx context.Context, from Lender, memory int, current *orders.Cop
 
 // Expect makes ready for the snapshots of a new breakpoint. Only a copy in a pause is worth waiting for the buffer.
 func (a *Copies) Expect() {
-	var patience time.Duration
-	for _, intent := range a.orders.Get().Intents.ByID {
-		if intent.Keeps() && intent.CanStop() {
-			patience = warmPatience
-		}
+	if a.hasBreakpoint(pausesToCopy) {
+		a.warm(warmPatience)
 	}
-	a.warm(patience)
 }
 
-// warm touches as much of the buffer as a deep request could need, while some breakpoint takes snapshots.
+func pausesToCopy(intent hostapi.Intent) bool { return intent.Keeps() && intent.CanStop() }
+
+func (a *Copies) hasBreakpoint(matches func(hostapi.Intent) bool) bool {
+	for _, intent := range a.orders.Get().Intents.ByID {
+		if matches(intent) {
+			return true
+		}
+	}
+	return false
+}
+
+// warm touches as much of the buffer as a deep request could need.
 func (a *Copies) warm(patience time.Duration) {
 	const deepRequest = 10
-	wanted := false
-	for _, intent := range a.orders.Get().Intents.ByID {
-		wanted = wanted || intent.Keeps()
-	}
-	if !wanted {
-		return
-	}
 	var sizes []int
 	for _, m := range a.Members.Living() {
 		sizes = append(sizes, proc.Written(m.PID))
-		if m.Local != nil && (patience == warmPeriod || len(sizes) <= deepRequest) {
-			a.fitness.of(m, time.Second)
-		}
 	}
 	slices.Sort(sizes)
 	total := 0
@@ -108,14 +106,22 @@ func (a *Copies) warm(patience time.Duration) {
 	a.buffer.Warm(ctx, total)
 }
 
+// KeepWarm does ahead of time what would delay a snapshot, while some breakpoint takes them.
 func (a *Copies) KeepWarm() error {
-	for ticks := time.Tick(warmPeriod); ; a.warm(warmPeriod) {
-		select {
-		case <-ticks:
-		case <-a.ctx.Done():
-			return nil
+	for notify.Sleep(a.ctx, warmPeriod); a.ctx.Err() == nil; notify.Sleep(a.ctx, warmPeriod) {
+		if !a.hasBreakpoint(hostapi.Intent.Keeps) {
+			continue
+		}
+		for _, m := range a.Members.Living() {
+			if m.Local != nil {
+				a.fitness.of(m, time.Second)
+			}
+		}
+		if a.hasBreakpoint(pausesToCopy) {
+			a.warm(warmPeriod)
 		}
 	}
+	return nil
 }
 
 // threadOf returns the thread of a start's hit, or nil if it has no hit.

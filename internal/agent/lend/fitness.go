@@ -11,8 +11,8 @@ import (
 	"lull.example/lull/internal/inject/freeze"
 )
 
-// fitnessLife is how long a fitness counts. KeepWarm renews them sooner, so that no request waits for that.
-const fitnessLife = warmPeriod + 2*time.Second
+// fitnessLife is how long a fitness counts. CheckGlance and KeepWarm renew them sooner, so that no request waits for that.
+const fitnessLife = 4 * warmPeriod
 
 // A fitness has the facts about forking a member that are slow to find.
 type fitness struct {
@@ -40,7 +40,7 @@ func (t *fitnesses) of(m *members.Member, age time.Duration) fitness {
 	}
 	cgroups, _ := proc.Read(m.PID, "cgroup") // one that has ended cannot be forked anyway
 	f = fitness{
-		cgroups: string(cgroups), spare: proc.SpareMemoryOf(m.PID), machineSpare: proc.MachineSpareMemory(), spareTasks: proc.SpareTasksOf(m.PID),
+		cgroups: string(cgroups), spare: proc.RecentSpareMemoryOf(m.PID), machineSpare: proc.MachineSpareMemory(), spareTasks: proc.SpareTasksOf(m.PID),
 		isInit: proc.InnerID(m.PID) == 1, err: freeze.CheckFork(m.PID, m.PID), found: time.Now(),
 	}
 	t.mu.Lock()

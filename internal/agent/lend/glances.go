@@ -230,6 +230,7 @@ func (a *Copies) checkGlance(m *members.Member) error {
 	if err != nil {
 		return nil //nolint:nilerr // it is ending
 	}
+	a.fitness.of(m, time.Second)
 	_, err = planned.SharedFiles()
 	return cmp.Or(a.whyUnforked(m), err, planned.CheckShared())
 }

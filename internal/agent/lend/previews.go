@@ -68,6 +68,7 @@ func (a *Copies) dumpGlanced(ctx context.Context, request hostapi.DumpRequest) (
 	}
 	c, err := a.leases.lendBest(request, g.moment, func() (*dump.Copy, error) {
 		source := g.source
+		source.Threads, source.Parked = g.rest.Threads, g.rest.Parked
 		source.Roots = func() []image.Range { return rootsIn(g, request) }
 		c, err := a.buffer.CopyGlance(g.Glance, g.whyUnforked, source, optionsOf(request))
 		a.complete(c, g.rest)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,6 +39,30 @@ func SpareMemory() int64 { return spareMemory(os.DirFS("/")) }
 
 // SpareMemoryOf is that for another process.
 func SpareMemoryOf(pid int) int64 { return spareMemoryOf(os.DirFS("/"), strconv.Itoa(pid)) }
+
+// recentSpare has the readings of the last recentAge, by the text of /proc/PID/cgroup.
+var recentSpare struct {
+	sync.Mutex
+	byCgroups map[string]int64
+	began     time.Time
+}
+
+const recentAge = 100 * time.Millisecond
+
+// RecentSpareMemoryOf lets processes in the same cgroups share a reading, which takes about a millisecond. One of under a GiB is always fresh.
+func RecentSpareMemoryOf(pid int) int64 {
+	cgroups, _ := Read(pid, "cgroup") // one that has ended needs no answer
+	r := &recentSpare
+	r.Lock()
+	defer r.Unlock()
+	if time.Since(r.began) > recentAge {
+		r.byCgroups, r.began = map[string]int64{}, time.Now()
+	}
+	if r.byCgroups[string(cgroups)] < 1<<30 {
+		r.byCgroups[string(cgroups)] = SpareMemoryOf(pid)
+	}
+	return r.byCgroups[string(cgroups)]
+}
 
 // MachineSpareMemory is that with no regard to cgroups.
 func MachineSpareMemory() int64 { return availableMemory(os.DirFS("/")) }

@@ -42,7 +42,7 @@ func keepFork(id proc.ID, leastSpare int64) *fork {
 		}
 		defer unix.Close(pidfd)
 		for notify.Sleep(ctx, forkPeriod); ctx.Err() == nil; notify.Sleep(ctx, forkPeriod) {
-			spare := spareMemories.of(id.Pid)
+			spare := proc.RecentSpareMemoryOf(id.Pid)
 			if spare < leastSpare {
 				break
 			}
@@ -54,31 +54,6 @@ func keepFork(id proc.ID, leastSpare int64) *fork {
 		_ = unix.PidfdSendSignal(pidfd, unix.SIGKILL, nil, 0)
 	}()
 	return f
-}
-
-// spareMemories lets all the forks in the same cgroups share a reading, which takes about a millisecond.
-var spareMemories spareReadings
-
-type spareReadings struct {
-	mu        sync.Mutex
-	byCgroups map[string]int64
-	began     time.Time
-}
-
-// of returns a reading that is no older than forkPeriod.
-func (s *spareReadings) of(pid int) int64 {
-	cgroups, _ := proc.Read(pid, "cgroup") // a fork that has ended needs no answer
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if time.Since(s.began) > forkPeriod {
-		s.byCgroups, s.began = map[string]int64{}, time.Now()
-	}
-	spare, isKnown := s.byCgroups[string(cgroups)]
-	if !isKnown {
-		spare = proc.SpareMemoryOf(pid)
-		s.byCgroups[string(cgroups)] = spare
-	}
-	return spare
 }
 
 func (f *fork) open(ctx context.Context) (*os.File, error) {

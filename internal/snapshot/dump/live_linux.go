@@ -3,7 +3,6 @@ package dump
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/image"
@@ -48,17 +47,16 @@ func (t *tracing) markLive(page uint64) {
 	}
 }
 
-// findDead returns the pages that no expression can reach without making up an address. The caller holds c.mu.
-func (c *Copy) findDead() (dead map[uint64]bool) {
+// findDead returns the pages that no expression can reach without making up an address, out of some ordered ones. Page gives their bytes.
+func (c *Copy) findDead(copied []image.Range, page func(addr uint64) []byte) (dead map[uint64]bool) {
 	if c.runtime.Arenas == 0 {
 		return nil
 	}
 	t := &tracing{
-		heap:  heap{arenas: c.runtime.Arenas, page: func(addr uint64) []byte { return c.pages[addr] }},
-		spans: make(map[uint64]*span, len(c.pages)), byStart: map[uint64]*span{}, live: map[uint64]bool{},
+		heap:  heap{arenas: c.runtime.Arenas, page: page},
+		spans: make(map[uint64]*span, snapshot.SizeOf(copied)/snapshot.PageSize), byStart: map[uint64]*span{}, live: map[uint64]bool{},
 		low: math.MaxUint64, allowance: tracedBytes,
 	}
-	copied := image.Merge(slices.Clone(c.Copied))
 	t.eachPart(copied, func(r image.Range, s *span) {
 		if s != nil {
 			t.low, t.high, t.byStart[s.Addr] = min(t.low, s.Addr), s.End(), s
@@ -86,6 +84,42 @@ func (c *Copy) findDead() (dead map[uint64]bool) {
 		}
 	}
 	return dead
+}
+
+// copyLive fills the room from a fork. It traces the heap as it reads, so it never reads the garbage, which is often most of a process.
+func (c *Copy) copyLive(from Source, l layout) error {
+	read, err := readPages(from, nil, within(l.data, l.wanted), l.away, c.room)
+	if err != nil {
+		return err
+	}
+	pages := c.room.index(read)
+	traced := Copy{Dump: snapshot.Dump{Threads: from.Threads, Parked: from.Parked}, runtime: from.Runtime, data: l.data}
+	dead := traced.findDead(l.wanted, func(addr uint64) []byte {
+		page := pages[addr]
+		if page != nil {
+			return page
+		}
+		if _, isWanted := snapshot.Find(l.wanted, addr); !isWanted {
+			return nil
+		}
+		page = c.room.page(len(pages))
+		_, err := from.Memory.ReadAt(page, int64(addr))
+		if err != nil { // the reading of the rest meets it again
+			return nil
+		}
+		pages[addr], read = page, add(read, pageAt(addr))
+		return page
+	})
+	var rest []image.Range
+	for _, r := range l.wanted {
+		eachPage(r, func(addr uint64) {
+			if !dead[addr] && pages[addr] == nil {
+				rest = add(rest, pageAt(addr))
+			}
+		})
+	}
+	c.Copied, err = readPages(from, read, rest, l.away, c.room)
+	return err
 }
 
 func eachPage(r image.Range, do func(addr uint64)) {
