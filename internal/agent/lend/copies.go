@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/members"
@@ -44,6 +45,7 @@ type Copies struct {
 	forks    forkRoom
 	fitness  fitnesses
 	storing  pace
+	bursts   forkBursts
 	ledSince atomic.Int64 // as in the last welcome
 
 	mu    sync.Mutex
@@ -68,6 +70,7 @@ func NewCopies(ctx context.Context, from Lender, memory int, current *orders.Cop
 	return &Copies{
 		Lender: from, ctx: ctx, orders: current, governor: budget,
 		buffer: dump.NewBuffer(memory), bases: map[baseKey]*base{},
+		bursts: forkBursts{allowance: rate.NewLimiter(forksPerSecond, forksAtOnce)},
 	}
 }
 

@@ -155,7 +155,7 @@ func (t *glances) dropAll() {
 
 // isBehind reports whether a fork has waited to be copied for far longer than a burst of snapshots explains.
 func (t *glances) isBehind() bool {
-	const long = 30 * time.Second
+	const long = 2 * time.Minute
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, g := range t.byName {
@@ -326,6 +326,7 @@ func (a *Copies) glanceAt(m *members.Member, request hostapi.DumpRequest, spares
 				g.source.Roots = func() []image.Range { return a.rootsOf(m, request, false) }
 			}
 			g.err = a.look(g, sparesRunning)
+			a.noteFork(request.Payer)
 		})
 		if g.err == nil && !g.lacksPages || attempt == glanceAttempts {
 			return g
