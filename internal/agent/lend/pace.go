@@ -17,9 +17,9 @@ const copyingCost, sendingCost = 1 * time.Nanosecond, 2 * time.Nanosecond
 func coreShare(load brake.Load) float64 {
 	switch {
 	case load.IsExhausted():
-		return 0.1
+		return 0.15
 	case load.IsFull():
-		return 0.2
+		return 0.25
 	}
 	return 0.5
 }
