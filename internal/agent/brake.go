@@ -111,6 +111,9 @@ func (a *host) brakeToArm(added []hostapi.Intent) (release func()) {
 
 // sendBuild sends a part of a binary. With the loading of its symbols, that takes more than a full host has to spare.
 func (a *agent) sendBuild(ctx context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
+	if request.IsSlow && request.Offset == 0 && a.governor.StaysFull() {
+		return hostapi.BuildPart{IsPutOff: true}, nil
+	}
 	if request.IsSlow {
 		return a.binaries.Part(ctx, request)
 	}

@@ -98,6 +98,8 @@ type BuildPart struct {
 	Data []byte `json:"data"`
 	// IdleCores is how many its host has to spare.
 	IdleCores float64 `json:"idle_cores,omitempty"`
+	// IsPutOff is the whole answer to a slow request for the first part, while the host's services need all its cores.
+	IsPutOff bool `json:"is_put_off,omitempty"`
 }
 
 // PlanCommand is the subcommand of lull that is an agent's own reader. It gets

@@ -54,6 +54,23 @@ func TestABuildComesSlowlyUntilSomebodyWaitsForIt(t *testing.T) {
 	})
 }
 
+func TestABuildThatItsHostPutsOffComesOnceSomebodyWaitsForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := New(t.Context(), builds.Open(t.TempDir()), nil).Library
+		l.slow = &slowFetch{build: "a"}
+		l.slow.ctx, l.slow.hurry = context.WithCancel(t.Context())
+		get := l.paced("a", func(_ context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
+			return hostapi.BuildPart{IsPutOff: request.IsSlow}, nil
+		})
+		const awaitedAfter = 5*aheadAge + aheadAge/2
+		began := time.Now()
+		time.AfterFunc(awaitedAfter, func() { l.hurry("a") })
+		if part := must.Get(get(t.Context(), hostapi.BuildRequest{})); part.IsPutOff || time.Since(began) != awaitedAfter {
+			t.Errorf("got %+v after %v", part, time.Since(began))
+		}
+	})
+}
+
 func TestBuildsThatKeepRunningArePreparedOnceForEachReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := New(t.Context(), builds.Open(t.TempDir()), nil)

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/target"
@@ -23,9 +24,14 @@ func (l *Library) paced(build target.BuildID, get builds.Getter) builds.Getter {
 	l.mu.Unlock()
 	var rushing sync.Once
 	return func(ctx context.Context, request hostapi.BuildRequest) (part hostapi.BuildPart, err error) {
-		if slow != nil && slow.build == build && slowPace.WaitN(slow.ctx, hostapi.BuildPartBytes) == nil {
-			request.IsSlow = true
-			return get(ctx, request)
+		for slow != nil && slow.build == build && slowPace.WaitN(slow.ctx, hostapi.BuildPartBytes) == nil {
+			slowly := request
+			slowly.IsSlow = true
+			part, err = get(ctx, slowly)
+			if !part.IsPutOff {
+				return part, err
+			}
+			notify.Sleep(slow.ctx, aheadAge)
 		}
 		rushing.Do(func() { // the other parts wait, since a full host first slows the clock
 			request.Rushes = true
