@@ -71,11 +71,7 @@ func (s *Spotter) addLocks(seen *image.Sighting, g uint64, deferred []uint64) {
 			continue
 		}
 		entry, lock := wordOf(closure, 0), wordOf(closure, wordSize)
-		kind, isKnown := s.unlocks[entry]
-		if !isKnown {
-			kind = s.unlockIn(entry)
-			s.unlocks[entry] = kind
-		}
+		kind := ofFunction(s, &s.learnt.unlocks, entry, s.unlockIn)
 		switch {
 		case lock == seen.Wants: // it may have let go of the lock for a while
 		case kind == writeUnlock:
@@ -91,10 +87,11 @@ func (s *Spotter) unlockIn(entry uint64) unlock {
 	const callOpcode, callSize, longestWrapper = 0xe8, 5, 256
 	table := s.c.functionTable()
 	wrapper, found := table.Find(entry)
-	var code []byte
-	if !found || !strings.Contains(wrapper.Name(), ".deferwrap") || !s.read(&code, entry, min(wrapper.End-entry, longestWrapper)) {
+	if !found || !strings.Contains(wrapper.Name(), ".deferwrap") {
 		return noUnlock
 	}
+	code := make([]byte, min(wrapper.End-entry, longestWrapper))
+	_, _ = pages(s.readUnwritable).ReadAt(code, int64(entry-s.bias)) // the file has no traps, and what is not read has no calls
 	for at := 0; at+callSize <= len(code); at++ {
 		if code[at] != callOpcode {
 			continue

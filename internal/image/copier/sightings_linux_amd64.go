@@ -3,6 +3,7 @@ package copier
 import (
 	"bytes"
 	"strings"
+	"sync"
 
 	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/image"
@@ -15,9 +16,7 @@ const sightedFrames, sightedBytes = 128, 64 << 10
 type Spotter struct {
 	*Process
 	c        *copying
-	starts   map[uint64]string    // the names of goroutines' first functions
 	states   map[[2]uint64]string // by status and reason
-	unlocks  map[uint64]unlock    // by a deferred function's entry
 	g, stack [2][]byte            // each is read twice
 }
 
@@ -27,7 +26,7 @@ func (p *Process) Spotter() (*Spotter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Spotter{Process: p, c: c, starts: map[uint64]string{}, states: map[[2]uint64]string{}, unlocks: map[uint64]unlock{}}, nil
+	return &Spotter{Process: p, c: c, states: map[[2]uint64]string{}}, nil
 }
 
 // Close frees its buffers.
@@ -77,12 +76,22 @@ func (s *Spotter) Sight(addr uint64) image.Sighting {
 	return seen
 }
 
-func (s *Spotter) startsInRuntime(start uint64) bool {
-	name, isKnown := s.starts[start]
-	if !isKnown {
-		name = nameAt(new(s.c.functionTable()), start)
-		s.starts[start] = name
+// ofFunction returns what find says of the function at an address. All processes of a build share the answer.
+func ofFunction[T any](s *Spotter, answers *sync.Map, entry uint64, find func(entry uint64) T) T {
+	const answerBytes = 64
+	known, isKnown := answers.Load(entry - s.bias)
+	if isKnown {
+		return known.(T)
 	}
+	answer := find(entry)
+	if s.isConstant(entry) && s.c.mayLearn(answerBytes) {
+		answers.Store(entry-s.bias, answer)
+	}
+	return answer
+}
+
+func (s *Spotter) startsInRuntime(start uint64) bool {
+	name := ofFunction(s, &s.learnt.starts, start, func(entry uint64) string { return nameAt(new(s.c.functionTable()), entry) })
 	return strings.HasPrefix(name, "runtime.") && name != "runtime.main"
 }
 
