@@ -52,7 +52,7 @@ channel was right at 799 of 800, but again only a reader would know. So a propos
 
 The prototype's best general rule looked for the job among a handler's pointers. It missed jobs passed by value and closures, and took size for type.
 Marking each element cost a second buffer for each channel, which cannot be allocated under the channel's lock.
-**So a channel counts its values**, from a random start once a request has sent on it, and one table has the sender of each recent number. The program's own loop says when a job begins.
+**So a channel counts its values**, once a request has sent on it, and one table has the sender of each recent number. The program's own loop says when a job begins.
 
 The runtime ends a job as the worker turns to the same channel again. Code at the end of the loop's body would have been simpler, but it would give steps a new line to stop at in every program.
 Signals (`struct{}`, `bool`, or no variable), receives inside a job (free lists) and turns that append to a batch are left out, since each gave the prototype's naive rule false callers.

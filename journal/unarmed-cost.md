@@ -67,3 +67,36 @@ executable shared file; and one read for both of `time.Now`'s clocks in a `lull 
 The control word of three hosts was sampled every 2 ms. The stub's short path was closed for 0 to 5% of the time, while hosts
 corrected their clocks, and for about 1.1 s after a pause. A small correction lasts at most 100 ms and comes once a second,
 so drift, which one machine does not have, can close it for a tenth of the time at most. A capturing breakpoint on the freight route closed it for 38%.
+
+## Over 5% on six threads
+
+At 20dd6a51 Fernhill lost 5.4 to 7.6% with three threads for each fleet, where b451e66 had lost 2.6 to 4.0%. The guess was the hooks for listing and picking requests.
+**The profile did not bear that out.** The machines have no hardware counters, so this is again `perf record -e cpu-clock` over both fleets of one race.
+These are shares of the samples of the fleet under lull, in three races on a quiet machine.
+
+| | 20dd6a51 | After the changes below |
+|---|---|---|
+| The hooks' own functions | 0.8 to 0.9% | 0.7 to 0.8% |
+| The clock stub and the detours of system calls, or the code that replaces the stub | 0.75 to 0.8% | 0.3 to 0.4% |
+| The daemons | 0.9 to 1.1% | 0.6 to 0.7% |
+| The program's own functions, with their kept variables, over the plain build's | 0.0 to 0.2% | 0.2% |
+
+| Found | Done | Its own gain, in samples on a busy machine |
+|---|---|---|
+| Every system call of a Go program passed two detours, in two pages that each process has to itself | A `lull build` makes reads, writes and the runtime's poll with an instruction of its own | With the next row, 310 of 28,000 became 116. The detours were about a third of them. |
+| Each reading of the clock jumped through the vDSO's last page to the stub's. Most samples were at the first instruction or load in a page. | A `lull build` has the short path in its own code. The agent gives it addresses and masks, so it knows nothing of the page's layout. | |
+| The search for strays made three look-ups in `/proc` for each process of the machine. It comes 15 to 30 s after an agent starts, so only some races saw it. | It asks a pidfd for the parent first, and looks at each parent once | It was 24% of the daemons' samples |
+| The load meter parsed all of `/proc/stat`, and looked for quotas twice at each reading | It parses its own cores, and keeps the list of quotas | It was 15% of them |
+| A dozen loops woke the coordinator at different moments, and several woke each agent | They sleep to a common beat | Waking was 27% of them. These three rows together took 1,660 samples to 610. |
+| Preparing builds ahead takes 5% of a core for a young fleet's first minute | A host that stays full puts it off, so its first breakpoint does that work | Not measured by itself |
+| A channel's counter took it from 112 bytes to 128 | It has 16 bits, in padding. Numbers now repeat, so each send clears a stale entry, and a receiver looks up its sender under the channel's lock. | `makechan`'s 0.3 to 0.4% of an empty call left the profile |
+| A `LullCall` had seven fields, so it was stored by the byte and loaded whole, which stalls | It has four | Two functions with 0.4% of an empty gRPC call left the profile |
+| Each gRPC call hashed its method's name | A table by length and last byte | 0.5% of an empty call |
+| Encoding a token copied a fresh array; a call from no request ran the picker; each header line was searched for "ull"; a `clientStream` had passed 256 bytes | None does now | At most 0.2% each. The last two are unproven. |
+
+Two more guesses were wrong or not shown. `adjustframe` has 60% more samples under lull, but all of stack growth costs the same in both fleets. And `gopark`'s stamp showed in only one profile.
+
+Races of other pairs, with twelve rounds each and so about ±1.5, divide the loss. A plain build under lull lost 2.9% before and 1.9% after. A `lull build` with no lull lost 2.6% and 1.8%.
+The profile still explains only half of the whole, of which the clock samplers' fixed share of the CPU accounts for a part.
+
+Not tried: the agent's patches give each process its own copy of four hot pages of the runtime, and of the vDSO. `gogo`, which lies near a patch, has twice its usual samples. `lull build` could make those patches in the file.
