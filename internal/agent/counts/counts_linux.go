@@ -29,6 +29,8 @@ const (
 	lingerTime = time.Minute
 	// Each answer is a write of the coordinator's. So in a flood many passes share one, unless a thread waits for it.
 	answersPerSecond, answerBurst = 20, 200
+	// everyPass is the hit condition of a breakpoint that was given none.
+	everyPass = ">= 1"
 )
 
 // A Spec says what to count.
@@ -181,6 +183,7 @@ func (c *count) arm() {
 func (t *Table) Serve(ctx context.Context, client *rpc.Client) error {
 	t.config.Uplink.AwaitOffered(ctx, t.config.Outbox.Newest()) // so that hits under a closed counter's share are marked as late
 	calls, ctx := errgroup.WithContext(ctx)
+	lastOld := t.config.Orders.Get().Intents.LastID
 	served := map[*count]context.CancelFunc{}
 	_ = t.changed.Until(ctx, func() bool {
 		counts := t.all()
@@ -195,7 +198,7 @@ func (t *Table) Serve(ctx context.Context, client *rpc.Client) error {
 				ctx, stop := context.WithCancel(ctx)
 				served[c] = stop
 				calls.Go(func() error {
-					if err := c.serve(ctx, client); ctx.Err() == nil {
+					if err := c.serve(ctx, client, c.Breakpoint > lastOld); ctx.Err() == nil {
 						return err
 					}
 					return nil
@@ -241,11 +244,18 @@ func (c *count) call(ctx context.Context, client *rpc.Client, request hostapi.Co
 
 var errStalled = errors.New("the count is stalled")
 
-func (c *count) serve(ctx context.Context, client *rpc.Client) error {
+// serve speaks for one count. IsNew says that its breakpoint was set in this session.
+func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error {
 	var recalled chan error // while a recall is awaited
 	var sent hitcount.Report
+	// With --times alone, as every snapshot has, the coordinator gives no shares. So such a count is silent until its first pass,
+	// which spares a write for each host. An older one still reports, since a new coordinator waits to hear from every host.
+	asked := isNew && c.Times > 0 && c.HitCondition == everyPass
+	if asked {
+		sent.Epoch = c.Epoch.Load()
+	}
 	pace := rate.NewLimiter(answersPerSecond, answerBurst)
-	for asked := false; ; {
+	for {
 		if err := c.askPasts(ctx, client); err != nil {
 			return err
 		}

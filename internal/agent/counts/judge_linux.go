@@ -21,7 +21,7 @@ import (
 func (t *Table) specOf(id int, intent hostapi.Intent) Spec {
 	key := fnv.New64a()
 	fmt.Fprintln(key, t.config.Orders.Get().Fleet, id, intent.Owner, intent.Expires.UnixMilli())
-	return Spec{Breakpoint: id, Key: key.Sum64()>>11 | 1, HitCondition: cmp.Or(intent.HitCondition, ">= 1"), Times: intent.Times}
+	return Spec{Breakpoint: id, Key: key.Sum64()>>11 | 1, HitCondition: cmp.Or(intent.HitCondition, everyPass), Times: intent.Times}
 }
 
 // CounterFor returns the counter in which a member counts a breakpoint's passes, or nil.
