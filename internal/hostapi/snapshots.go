@@ -114,6 +114,8 @@ type DumpRequest struct {
 	Record   string `json:"record,omitempty"`
 	Follows  bool   `json:"follows,omitempty"`
 	HasBuild bool   `json:"has_build,omitempty"` // as in a CopyRequest
+	// Step is the id of a record's hit, in the request for that hit's own process. The next step may run that process once it is copied.
+	Step string `json:"step,omitempty"`
 	// Wait is how long the copy may wait for room in its host's buffer. After that, TakeAnyRoom lets it be partial.
 	Wait        time.Duration `json:"wait,omitempty"`
 	TakeAnyRoom bool          `json:"take_any_room,omitempty"`
@@ -141,6 +143,8 @@ type Dumped struct {
 	Hit   *target.Thread `json:"hit,omitempty"` // the thread of the start's hit
 	// NeedsPause says that a pause would mend what it lacks.
 	NeedsPause bool `json:"needs_pause,omitempty"`
+	// Surveyed is set for a request that has a Step.
+	Surveyed Surveyed `json:"surveyed,omitzero"`
 	// Crowded says that the host has little room for more, until its copies are fetched.
 	Crowded bool `json:"crowded,omitempty"`
 }

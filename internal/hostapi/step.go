@@ -74,6 +74,8 @@ func (c Course) MayEndIn(group string) bool {
 type BeginStepRequest struct {
 	Course
 	At Start `json:"at"`
+	// AfterCopy, if it is set, is the Step of a DumpRequest that must be answered first.
+	AfterCopy string `json:"after_copy,omitempty"`
 	// Ready, if it is set, spares the agent a question, unless the process has changed since it was planned.
 	Ready *ReadyLeg `json:"ready,omitempty"`
 }
@@ -142,6 +144,8 @@ type StepReport struct {
 	Leaving token.Link    `json:"leaving,omitzero"` // the handler of this call has returned
 	Arrived *Announcement `json:"arrived,omitempty"`
 	Failed  string        `json:"failed,omitempty"`
+	// View may come with a record's arrival, so that its next step can be planned at once.
+	View *View `json:"view,omitempty"`
 }
 
 // A StepRuling answers a StepReport.

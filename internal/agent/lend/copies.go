@@ -140,7 +140,20 @@ func (a *Copies) threadOf(m *members.Member, start hostapi.Start) (*target.Threa
 	return &thread, err
 }
 
+// Dump answers the call of that name.
 func (a *Copies) Dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
+	reply, err := a.dump(ctx, request)
+	if err != nil || reply.NoRoom || request.Step == "" {
+		return reply, err
+	}
+	reply.Surveyed, _ = a.Survey(ctx, request.Start) // a plain build has no callers
+	if p := a.Parked.At(request.Start); p != nil {
+		p.NoteCopied(request.Step)
+	}
+	return reply, nil
+}
+
+func (a *Copies) dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
 	a.leases.serve(request.Taker)
 	if request.IsGlanced {
 		return a.dumpGlanced(ctx, request)

@@ -5,9 +5,11 @@ package parked
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/pause"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/inject/trap"
 )
 
@@ -20,6 +22,9 @@ type Thread struct {
 
 	onRelease  func() // guarded by the set
 	isRecorded bool   // likewise
+
+	copiedAs atomic.Value // the id of the last of a record's hits for which its process was copied
+	copied   notify.Signal
 }
 
 // Set is the set of hits that are not released.
@@ -121,6 +126,17 @@ func (s *Set) IsAlsoRecorded(p *Thread) bool {
 		}
 	}
 	return false
+}
+
+// NoteCopied says that the thread's process has been copied for a record's hit. One thread may stand for several, in calls that are inlined.
+func (p *Thread) NoteCopied(hit string) {
+	p.copiedAs.Store(hit)
+	p.copied.Broadcast()
+}
+
+// AwaitCopied waits for that.
+func (p *Thread) AwaitCopied(ctx context.Context, hit string) error {
+	return p.copied.Until(ctx, func() bool { return p.copiedAs.Load() == hit })
 }
 
 // Find returns a member's hit with that number, or nil.

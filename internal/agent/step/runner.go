@@ -126,6 +126,9 @@ func (r *Runner) Begin(ctx context.Context, request hostapi.BeginStepRequest) (h
 		if from == nil || !r.config.Pauses.AwaitShown(ctx, from.At()) {
 			return begun, rpc.Errorf(rpc.Conflict, "the hit's thread has gone on")
 		}
+		if request.AfterCopy != "" && from.AwaitCopied(c.ctx, request.AfterCopy) != nil {
+			return begun, ErrOver
+		}
 		var l *legTraps
 		var plan hostapi.LegPlan
 		err = r.frozen(c, m, func(ctx context.Context) (err error) {
@@ -360,7 +363,11 @@ func (r *Runner) arrival(step uint64, p *parked.Thread, plan hostapi.LegPlan) ho
 	record := r.config.Describe(p)
 	record.Kind, record.Note, record.Returned, record.LineInferred = api.HitStep, plan.Note, plan.Returned, plan.At.LineInferred
 	record.File, record.Line, record.Function, record.Goroutine = plan.At.File, plan.At.Line, plan.At.Function, plan.At.Place.Goroutine
-	return hostapi.StepReport{StepID: hostapi.StepID{Step: step}, Arrived: &hostapi.Announcement{Hit: record, At: p.At()}}
+	report := hostapi.StepReport{StepID: hostapi.StepID{Step: step}, Arrived: &hostapi.Announcement{Hit: record, At: p.At()}}
+	if r.config.Parked.IsAlsoRecorded(p) {
+		report.View = r.viewFor(p.Context(), p.Member, p.At())
+	}
+	return report
 }
 
 // fail holds nothing while it waits, so it may insist for as long as the step can last.

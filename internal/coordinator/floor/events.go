@@ -208,6 +208,8 @@ type (
 		Job   uint64
 		Hit   *Hit
 		Limit time.Duration
+		// IsAhead says that earlier ones are under way. They get the new limit too.
+		IsAhead bool
 	}
 	// Prolong gives a job's Copy a new limit, from now.
 	Prolong struct {

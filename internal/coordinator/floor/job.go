@@ -41,6 +41,7 @@ type job struct {
 
 	last    *Hit      // the latest that it was to copy
 	copyBy  time.Time // zero unless that copy is under way
+	pending int       // copies that are under way; only a record has several
 	pause   uint32    // that it was in
 	moments int       // copied so far
 	record  *record   // nil once it takes no more steps
@@ -63,6 +64,12 @@ func (j *job) ofStop() bool { return j.kind == api.JobKeep || j.kind == api.JobR
 
 // Copying reports whether some process must not run or change yet.
 func (m *Machine) Copying() bool { return slices.ContainsFunc(m.jobs, (*job).copies) }
+
+// CopiesBefore says what a step's process must wait for. A record's own copies need it only until its host has copied it.
+func (m *Machine) CopiesBefore(step uint64) (others, own bool) {
+	record := m.recordOf(step)
+	return m.findJob(func(j *job) bool { return j != record && j.copies() }) != nil, record != nil && record.copies()
+}
 
 // Jobs describes the step and the jobs that are under way.
 func (m *Machine) Jobs() (list []api.Job) {
@@ -109,7 +116,8 @@ func (m *Machine) adopt(hit *Hit) { m.addJob(api.JobSnapshot, hit.Holder, hit).m
 
 func (m *Machine) copy(j *job, hit *Hit, limit time.Duration) {
 	j.last, j.pause, j.copyBy = hit, m.pause, m.now.Add(limit+copyGrace)
-	m.emit(Copy{j.id, hit, limit})
+	j.pending++
+	m.emit(Copy{j.id, hit, limit, j.pending > 1})
 }
 
 // prolongCopy does nothing for a user who has vanished, whose hold must end.
@@ -190,11 +198,15 @@ func (m *Machine) copied(e Copied) {
 }
 
 func (m *Machine) endCopy(j *job, err error) {
-	j.copyBy, j.awaitsCopy = time.Time{}, false
 	if err == nil {
 		j.moments++
+		j.pending--
 	} else {
+		j.pending = 0
 		m.endRecord(j, err)
+	}
+	if j.pending == 0 {
+		j.copyBy, j.awaitsCopy = time.Time{}, false
 	}
 	m.version++
 }

@@ -9,7 +9,8 @@ import (
 	"lull.example/lull/internal/hostapi"
 )
 
-// A record is either parked at a hit, which keeps the fleet paused, or in a step. Each step's processes are copied while the next is planned.
+// A record is either parked at a hit, which keeps the fleet paused, or in a step. Its callers stand still while its own process
+// runs alone, so their copies may be some steps behind.
 //
 // No thread may stay at a breakpoint while the fleet runs. So the fleet runs for a step only once every record is in a step that needs it too.
 // Those steps keep their traps through any pause that comes next, whoever's it is, and the fleet runs for them again afterwards.
@@ -18,6 +19,9 @@ import (
 // recordedStepLimit bounds each time that the fleet runs for a recorded step, with the longest stall that it can
 // outlast. The crew gives up sooner if there is no stall.
 const recordedStepLimit = 5 * time.Second
+
+// mostPending bounds how many steps a record is ahead of its copies.
+const mostPending = 8
 
 var errLostPause = errors.New("its pause ended")
 
@@ -48,7 +52,7 @@ func (m *Machine) isRecordsTurn() bool {
 
 func (m *Machine) advanceRecord(j *job) {
 	r := j.record
-	if r.step != nil || !m.stopped || j.copies() || m.runsAlone() {
+	if r.step != nil || !m.stopped || j.pending == mostPending || m.runsAlone() {
 		return
 	}
 	if r.at.Note == api.LeftOwnCode {

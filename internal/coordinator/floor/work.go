@@ -25,10 +25,11 @@ type Crew interface {
 	LetGo(LetGo)
 }
 
-// A Taker does one job's work, one call at a time. Store comes last, and always.
+// A Taker does one job's work. Store comes last, and always.
 type Taker interface {
-	// Copy adds a moment. If that is not whole for want of a host's answer, lacks says so.
-	Copy(context.Context, *Hit) (lacks string, err error)
+	// Copy begins a moment, and must not wait. Moments are awaited one at a time, in order.
+	// If one is not whole for want of a host's answer, lacks says so.
+	Copy(context.Context, *Hit) (await func() (lacks string, err error))
 	Store(context.Context, Store) (api.Hit, error)
 }
 
@@ -50,9 +51,10 @@ type Job struct {
 	JobBegun
 	taker Taker
 	// These are guarded by the floor until done is closed.
-	cancel context.CancelFunc // of the latest call of the taker
-	limit  *time.Timer        // which ends its latest Copy
-	idle   chan struct{}      // closed once that has returned
+	ctx    context.Context // of its copies that are under way, or of its storing
+	cancel context.CancelFunc
+	limit  *time.Timer   // which ends those copies
+	idle   chan struct{} // closed once the taker's work so far is over
 	kept   api.Hit
 	err    error
 	done   chan struct{}
@@ -102,16 +104,23 @@ func (f *Floor) work(effect Effect, outcome *Outcome) {
 		f.jobs[e.Job], f.jobOfHit[e.Hit.ID], outcome.Job = j, j, j
 	case Copy:
 		j := f.jobs[e.Job]
-		f.call(j, func(ctx context.Context) {
-			lacks, err := j.taker.Copy(ctx, e.Hit)
+		if e.IsAhead {
+			j.limit.Reset(e.Limit)
+		} else {
+			f.renew(j)
+			j.limit = time.AfterFunc(e.Limit, j.cancel)
+		}
+		await := j.taker.Copy(j.ctx, e.Hit)
+		j.enqueue(func() {
+			lacks, err := await()
 			f.Tell(Copied{e.Job, lacks, err})
 		})
-		j.limit = time.AfterFunc(e.Limit, j.cancel)
 	case Prolong:
 		f.jobs[e.Job].limit.Reset(e.Limit)
 	case Store:
 		j := f.jobs[e.Job]
-		f.call(j, func(ctx context.Context) {
+		ctx := f.renew(j)
+		j.enqueue(func() {
 			kept, err := j.taker.Store(ctx, e)
 			_, _ = f.Ask(Stored{e.Job, err}, func() error {
 				if f.jobs[e.Job] != nil {
@@ -147,16 +156,30 @@ func (f *Floor) AwaitStill(ctx context.Context) (state api.FleetState) {
 	return state
 }
 
-// call ends a job's last call of its taker, and then makes the next.
-func (f *Floor) call(j *Job, work func(context.Context)) {
+// AwaitFailedSteps waits until the processes of steps that have failed are frozen again.
+func (f *Floor) AwaitFailedSteps(ctx context.Context) {
+	_ = f.changed.Until(ctx, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return len(f.failed) == 0
+	})
+}
+
+// renew ends a job's work so far, and returns the context of its next.
+func (f *Floor) renew(j *Job) context.Context {
 	j.cancel()
-	ctx, cancel := context.WithCancel(f.ctx)
+	j.ctx, j.cancel = context.WithCancel(f.ctx)
+	return j.ctx
+}
+
+// enqueue does some work once the job's earlier work is over.
+func (j *Job) enqueue(work func()) {
 	last, idle := j.idle, make(chan struct{})
-	j.cancel, j.idle = cancel, idle
+	j.idle = idle
 	go func() {
 		defer close(idle)
 		<-last
-		work(ctx)
+		work()
 	}()
 }
 
@@ -221,4 +244,16 @@ func (f *Floor) AwaitCopies(ctx context.Context) error {
 		defer f.mu.Unlock()
 		return !f.machine.Copying()
 	})
+}
+
+// AwaitOthersCopies is AwaitCopies for one step. It reports whether the step's own record is still being copied.
+func (f *Floor) AwaitOthersCopies(ctx context.Context, s *Step) (own bool, err error) {
+	err = f.changed.Until(ctx, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		var others bool
+		others, own = f.machine.CopiesBefore(s.Step)
+		return !others
+	})
+	return own, err
 }

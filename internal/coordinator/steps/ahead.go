@@ -62,18 +62,29 @@ func (c *Service) PlanAhead(stop *stacks.Stop, kinds ...api.StepKind) {
 	}
 	byKind := map[api.StepKind]*firstLeg{}
 	for _, kind := range slices.Compact(kinds) {
-		byKind[kind] = c.planFirstLeg(stop.At, kind)
+		byKind[kind] = c.planFirstLeg(stop.At, kind, nil)
 	}
 	c.ahead.mu.Lock()
 	defer c.ahead.mu.Unlock()
 	c.ahead.hit, c.ahead.byKind = stop.ID, byKind
 }
 
-func (c *Service) planFirstLeg(at hostapi.Start, kind api.StepKind) *firstLeg {
+// planRecordsNext plans the step that follows a record's arrival.
+func (c *Service) planRecordsNext(s *floor.Step, report hostapi.StepReport) {
+	if s == nil || !s.IsRecorded || report.View == nil {
+		return
+	}
+	hit := report.Arrived.Hit.ID
+	c.recordsLegs.Store(hit, c.planFirstLeg(report.Arrived.At, s.Kind, report.View))
+	time.AfterFunc(hostapi.ReaderLimit, func() { c.recordsLegs.Delete(hit) })
+}
+
+// planFirstLeg has the reader ask for the view, if that is nil.
+func (c *Service) planFirstLeg(at hostapi.Start, kind api.StepKind, view *hostapi.View) *firstLeg {
 	leg := &firstLeg{done: make(chan struct{}), asked: time.Now(), readers: c.Reach.Readers.List()}
 	go func() {
 		defer close(leg.done)
-		move := hostapi.LegRequest{Leg: rand.Text(), Move: hostapi.FromHit, Start: at, Kind: kind}
+		move := hostapi.LegRequest{Leg: rand.Text(), Move: hostapi.FromHit, Start: at, Kind: kind, View: view}
 		plan, err := reach.Read(c.Ctx, c.Reach, readerapi.PlanLeg, c.Hosts.Find(at.Incarnation), move)
 		if err == nil {
 			leg.ready = &hostapi.ReadyLeg{Leg: move.Leg, Plan: plan}
@@ -93,20 +104,24 @@ func (f *firstLegs) take(hit string, kind api.StepKind) *firstLeg {
 	return f.byKind[kind]
 }
 
-// readyLeg returns the first of a step, or nil. The step's process may run as soon as it has that.
-func (c *Service) readyLeg(s *floor.Step) *hostapi.ReadyLeg {
-	if s.IsRecorded { // its process may be frozen only once the step has begun
-		return nil
-	}
+// beginning gives a step its first leg, if that is ready in time. The step's process may run as soon as it has that.
+func (c *Service) beginning(s *floor.Step) hostapi.BeginStepRequest {
+	begin := hostapi.BeginStepRequest{Course: s.Course, At: s.From.At}
 	leg := c.ahead.take(s.From.ID, s.Kind)
+	if planned, found := c.recordsLegs.LoadAndDelete(s.From.ID); found {
+		leg = planned.(*firstLeg)
+	}
 	if leg == nil || time.Since(leg.asked) > hostapi.ReadyLife || !slices.Equal(leg.readers, c.Reach.Readers.List()) {
-		leg = c.planFirstLeg(s.From.At, s.Kind)
+		leg = c.planFirstLeg(s.From.At, s.Kind, nil)
 	}
 	ctx, cancel := context.WithTimeout(s.Ctx, planPatience)
 	defer cancel()
-	err := cmp.Or(notify.Await(ctx, leg.done), c.Floor.AwaitCopies(ctx))
-	if err != nil {
-		return nil
+	isBeingCopied, err := c.Floor.AwaitOthersCopies(ctx, s)
+	if cmp.Or(err, notify.Await(ctx, leg.done)) == nil {
+		begin.Ready = leg.ready
 	}
-	return leg.ready
+	if isBeingCopied {
+		begin.AfterCopy = s.From.ID
+	}
+	return begin
 }

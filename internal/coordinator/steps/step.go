@@ -46,7 +46,8 @@ type Service struct {
 	Stacks      *stacks.Service
 	Breakpoints *breakpoints.Service
 
-	ahead firstLegs
+	ahead       firstLegs
+	recordsLegs sync.Map // of *firstLeg, by hit
 }
 
 // Step moves the current hit's request to its next stop.
@@ -96,9 +97,7 @@ func (c *Service) Run(s *floor.Step) {
 	c.Stacks.Fresh.Await(s.Ctx)
 	process := c.Hosts.Find(s.From.At.Incarnation)
 	s.Marking.Store(process.Incarnation, true)
-	begin := hostapi.BeginStepRequest{Course: s.Course, At: s.From.At}
-	begin.Ready = c.readyLeg(s)
-	reply, link, err := askAcrossRestart(c.Hosts, s, hostapi.BeginStep, process, begin)
+	reply, link, err := askAcrossRestart(c.Hosts, s, hostapi.BeginStep, process, c.beginning(s))
 	c.depend(s, link)
 	switch {
 	case rpc.CodeOf(err) == rpc.Unavailable, err != nil && link != process.Link: // the thread may have moved all the same
@@ -195,6 +194,7 @@ func (c *Service) ReportStep(ctx context.Context, report hostapi.StepReport) (ru
 	}
 	switch s := c.Floor.FindStep(report.Step); {
 	case report.Arrived != nil:
+		c.planRecordsNext(s, report)
 		ruling.Pause = c.arrive(s, report.Step, *report.Arrived)
 	case !report.Entered.Caller.IsZero():
 		ruling.Course = c.enter(link, report)
@@ -258,6 +258,7 @@ func (c *Service) depend(s *floor.Step, link *hosts.Link) {
 
 // returnToCaller makes a step end where a call returns, and reports whether it could.
 func (c *Service) returnToCaller(ctx context.Context, s *floor.Step, link token.Link) bool {
+	_ = c.Floor.AwaitCopies(ctx) // of a record's callers; the next call meets any error
 	for i := 0; i < maxProxies && !link.IsZero(); i++ {
 		caller := c.Hosts.Find(uint64(link.Incarnation))
 		involve(s, caller.Link)

@@ -29,8 +29,10 @@ type gathering struct {
 	ticket *backlog.Ticket
 	walk   *walk
 
-	surveys   sync.Map // of pendingSurvey, by start
-	unchanged sync.Map // of *copied, by incarnation: those of a record's last step that still hold
+	hitCopied chan struct{} // for a record, closed once the hit's own process has been copied, or cannot be
+	walked    chan struct{} // in a pause, closed once all have
+	surveys   sync.Map      // of pendingSurvey, by start
+	unchanged sync.Map      // of *copied, by incarnation: those of a record's last step that still hold
 
 	moves   sync.WaitGroup // of its copies, off their hosts
 	mu      sync.Mutex
@@ -140,6 +142,9 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 		defer g.mu.Unlock()
 		if reply.Hit != nil {
 			g.thread = *reply.Hit
+		}
+		if request.Step != "" {
+			g.knowSurvey(request.Start, reply.Surveyed)
 		}
 		if reply.Unchanged && c.base != nil {
 			g.members[id] = c.base

@@ -19,6 +19,27 @@ func (g *gathering) surveyOnce(ctx context.Context, start hostapi.Start) (hostap
 	return pending.(pendingSurvey)()
 }
 
+func (g *gathering) knowSurvey(start hostapi.Start, found hostapi.Surveyed) {
+	g.surveys.Store(start, func() (hostapi.Surveyed, error) { return found, nil })
+}
+
+// beginStep first copies the process of a record's hit, since its next step waits only for that. Last is nil for its first hit.
+func (g *gathering) beginStep(ctx context.Context, last *gathering) {
+	if last != nil {
+		<-last.hitCopied // which is this copy's base
+	}
+	patient, cancel := context.WithTimeout(ctx, hosts.EndPatience) // such a step's host may be gone
+	defer cancel()
+	g.Floor.AwaitFailedSteps(patient)
+	g.take(ctx, g.Hosts.Find(g.hit.At.Incarnation), hostapi.DumpRequest{Start: g.hit.At, Step: g.hit.ID})
+	g.walk.work.Wait()
+	close(g.hitCopied)
+	if last != nil {
+		<-last.walked
+		g.goOnFrom(ctx, last)
+	}
+}
+
 // goOnFrom saves a record's step the trips that its last one made. A process that has not run since needs none.
 // Otherwise the last step's callers are all asked at once, since they are likely to be this one's.
 func (g *gathering) goOnFrom(ctx context.Context, last *gathering) {
@@ -32,7 +53,7 @@ func (g *gathering) goOnFrom(ctx context.Context, last *gathering) {
 		start := hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link}
 		found, err := last.surveyOnce(ctx, start)
 		if err == nil && isUnchanged(start.Incarnation) {
-			g.surveys.Store(start, func() (hostapi.Surveyed, error) { return found, nil })
+			g.knowSurvey(start, found)
 		} else {
 			go g.surveyOnce(ctx, start) //nolint:errcheck // the walk meets any error that matters
 		}

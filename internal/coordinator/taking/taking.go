@@ -41,6 +41,7 @@ type taking struct {
 	record    string // its hit's id, if it has steps
 	draft     func() (*snapshots.Kept, error)
 	held      time.Duration
+	latest    *gathering // the last that was begun
 	moments   []*gathering
 	isRetaken bool // see review
 	moves     sync.WaitGroup
@@ -72,16 +73,25 @@ func (c *Service) Taker(job floor.JobBegun) floor.Taker {
 // isReadEarly reports whether it can be read before it is stored. A kept stop is whole or not at all, and a record's steps share pages.
 func (t *taking) isReadEarly() bool { return t.job.Kind == api.JobSnapshot }
 
-// Copy copies the processes of a parked hit's request. They may run again when it returns.
-func (t *taking) Copy(ctx context.Context, at *floor.Hit) (lacks string, err error) {
-	g := t.newGathering(at)
-	g.walk = &walk{fleet: t.Reach, walker: g}
-	pause := t.Clock.Status().Pause
-	if len(t.moments) > 0 {
-		g.goOnFrom(ctx, t.moments[len(t.moments)-1])
-	}
-	g.walk.visit(ctx, at.At)
-	err = g.await()
+// Copy copies the processes of a parked hit's request. They may run again when await returns.
+func (t *taking) Copy(ctx context.Context, at *floor.Hit) (await func() (lacks string, err error)) {
+	g, last, pause := t.newGathering(at), t.latest, t.Clock.Status().Pause
+	g.walk, t.latest = &walk{fleet: t.Reach, walker: g}, g
+	go func() {
+		defer close(g.walked)
+		if t.record != "" {
+			g.beginStep(ctx, last)
+		}
+		g.walk.visit(ctx, at.At)
+		g.walk.work.Wait()
+	}()
+	return func() (string, error) { return t.addMoment(ctx, g, pause) }
+}
+
+// addMoment waits for a gathering that began in a pause.
+func (t *taking) addMoment(ctx context.Context, g *gathering, pause uint32) (lacks string, _ error) {
+	<-g.walked
+	at, err := g.hit, g.await()
 	if err != nil {
 		return "", err
 	}
@@ -99,7 +109,10 @@ func (t *taking) Copy(ctx context.Context, at *floor.Hit) (lacks string, err err
 }
 
 func (t *taking) newGathering(at *floor.Hit) *gathering {
-	return &gathering{taking: t, name: rand.Text(), hit: at, ticket: t.Backlog.Join(t.job.User, t.job.Hit.ID), members: map[uint64]*copied{}}
+	return &gathering{
+		taking: t, name: rand.Text(), hit: at, ticket: t.Backlog.Join(t.job.User, t.job.Hit.ID), members: map[uint64]*copied{},
+		hitCopied: make(chan struct{}), walked: make(chan struct{}),
+	}
 }
 
 // await returns once all copies are made, and fails if the hit's own process has none.
