@@ -66,9 +66,6 @@ type Claim uint64
 // Needs reports whether some work would harm the services if it were done now, at the clock's full rate.
 func (m *Machine) Needs(now time.Time, work Work) bool {
 	load, settled := m.Load(), m.Settled(now)
-	if Tries("n") && (work == ArmingAllPasses || work == BurstOfHits) || Tries("s") && (work == BurstOfChanges || work == SendingBuild) || Tries("f") && (work == FloodOfHits || work == FloodOfChanges) {
-		return false
-	}
 	switch work {
 	case BurstOfHits, ArmingAllPasses: // a flood may follow, and engaging the horizon beside it would be too much
 		return load.IsFull()

@@ -155,9 +155,6 @@ func (g *Governor) Delayed(breakpoint Key, delay time.Duration) (wait time.Durat
 	a, allowed := g.account(breakpoint, now), delayAllowed[g.isBusy()]
 	if a.lastDelay = delay; now.Before(a.hotUntil) {
 		allowed.share = hotDelayShare[g.isBusy()]
-		if brake.Tries("r") && g.brake.Load().IsFull() && !g.isQuiet(a, now) {
-			a.notBefore = now.Add(time.Second)
-		}
 	}
 	a.delayPaid = owe(a.delayPaid, now, delay, allowed.share, allowed.credit+longestWait)
 	return g.wait(a, now)
