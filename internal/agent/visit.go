@@ -105,7 +105,7 @@ func (v *visit) age() time.Duration { return time.Duration(v.hits.page.Real() - 
 
 // account is what the governor charges for the pass.
 func (v *visit) account() governor.Key {
-	return governor.Key{Breakpoint: int(v.Breakpoint), Revision: v.intent.Revision, Owner: v.intent.Owner}
+	return governor.Key{Breakpoint: int(v.Breakpoint), Revision: v.intent.Revision, Owner: v.intent.Owner, Logs: v.intent.Log != ""}
 }
 
 // run goes on until the pass ends, or waits for a reader.

@@ -30,6 +30,7 @@ type flood struct {
 
 	// These need the governor's lock.
 	sendUntil time.Time
+	passRate  float64         // in a real second, when the clock was last not slowed
 	paidAt    time.Time       // of the debt to a full host's allowance
 	changers  []hostapi.Payer // whose breakpoints were last added
 }
@@ -84,6 +85,21 @@ func (g *Governor) work(isFlood bool) brake.Work {
 		return brake.FloodOfChanges
 	}
 	return brake.BurstOfChanges
+}
+
+// timeAtFullRate returns how long the last period's work would have taken to come, had the clock not been slowed.
+// Passes that are driven by the fleet's clock would have come in its time. Others come as fast whatever the
+// clock does, so a brake that has not lowered their rate must not count them as a flood that it holds back.
+// The caller has the lock.
+func (g *Governor) timeAtFullRate(realTime, fleetTime time.Duration) time.Duration {
+	const lowered = 0.75
+	passRate := float64(g.recent.passes) / realTime.Seconds()
+	if fleetTime > realTime/2 {
+		g.flood.passRate = passRate
+	} else if passRate >= lowered*g.flood.passRate {
+		return realTime
+	}
+	return fleetTime
 }
 
 // strain reports whether the host is too full for a burst, and if so whether the agent has made one.

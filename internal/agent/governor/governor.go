@@ -79,14 +79,18 @@ type Key struct {
 	Breakpoint int
 	Revision   int64
 	Owner      string
+	Logs       bool // it is a logpoint
 }
 
 type tally struct {
-	cpu   time.Duration
-	works int
+	cpu    time.Duration
+	works  int
+	passes int
+	began  time.Time
 }
 
 type account struct {
+	logs       bool
 	asked      time.Time
 	passesPaid time.Time
 	hotUntil   time.Time
@@ -116,7 +120,8 @@ func (g *Governor) Passed(breakpoint Key, at Seat, ago time.Duration) {
 	if a.passesPaid = owe(a.passesPaid, then, time.Second, hotPerSecond, most); until(a.passesPaid, then) == most {
 		a.hotUntil = then.Add(time.Second)
 	}
-	a.pass(at, then)
+	a.pass(at, a.logs, then)
+	g.recent.passes++
 	a.effort++
 	g.pid = at.PID
 }
@@ -200,7 +205,11 @@ func (g *Governor) charge(a *account, now time.Time) {
 	allowed := cpuAllowed[g.isBusy()]
 	a.effort += readEffort
 	if g.isQuiet(a, now) {
-		g.quiet = owe(g.quiet, now, time.Second, hostQuietPerSecond, hostQuietBurst)
+		cost := time.Second
+		if a.logs {
+			cost /= partsPerPass
+		}
+		g.quiet = owe(g.quiet, now, cost, hostQuietPerSecond, hostQuietBurst)
 	}
 	if g.recent.works++; until(g.paidAt, now) > allowed.credit/2 {
 		part := allowed.share * g.cores() / 2 / float64(len(g.accounts))
@@ -222,7 +231,7 @@ func (g *Governor) wait(a *account, now time.Time) time.Duration {
 func (g *Governor) account(breakpoint Key, now time.Time) *account {
 	a := g.accounts[breakpoint]
 	if a == nil {
-		a = new(account)
+		a = &account{logs: breakpoint.Logs}
 		g.accounts[breakpoint] = a
 	}
 	a.asked = now
@@ -237,10 +246,11 @@ func (g *Governor) review(fleetTime time.Duration) (load float64) {
 	if g.recent.works > 0 {
 		g.meanCost = (g.meanCost + min(g.recent.cpu/time.Duration(g.recent.works), longestWork)) / 2
 	}
+	elapsed := g.timeAtFullRate(now.Sub(g.recent.began), fleetTime)
 	if until(g.paidAt, now) > allowed.credit {
-		load = float64(g.recent.cpu) / float64(fleetTime) / (max(allowed.share, floodShare) * g.cores())
+		load = float64(g.recent.cpu) / float64(elapsed) / (max(allowed.share, floodShare) * g.cores())
 	}
-	g.recent, g.excused = tally{}, g.excused/2
+	g.recent, g.excused = tally{began: now}, g.excused/2
 	maps.DeleteFunc(g.accounts, func(_ Key, a *account) bool {
 		a.effort *= effortDecay
 		return now.Sub(a.asked) > 2*longestWait && now.After(a.cpuPaid) && now.After(a.paid)

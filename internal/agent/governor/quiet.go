@@ -12,6 +12,10 @@ const (
 	overlapWeight = 12
 	// partsPerPass is about how many of one request's processes a host has, at most.
 	partsPerPass = 4
+	// A logpoint copies one process, so its pass counts as one such part, even if it overlaps others as a request's
+	// fan-out does. That holds for logsPerSecond, and for as many at once as would take logBurst.
+	logsPerSecond = quietPerSecond * partsPerPass
+	logBurst      = 1500 * time.Millisecond
 
 	// All of a host's quiet breakpoints together get no more than this.
 	hostQuietPerSecond = 25
@@ -31,10 +35,19 @@ type passage struct {
 	lastAt    Seat
 	lastDelay time.Duration // of the last pass that was read
 	paid      time.Time     // when its allowance is whole again
+	logsPaid  time.Time     // likewise, of logBurst
 }
 
-func (p *passage) pass(at Seat, now time.Time) {
+func (p *passage) pass(at Seat, logs bool, now time.Time) {
 	cost := time.Second
+	if logs {
+		p.logsPaid = owe(p.logsPaid, now, cost, logsPerSecond, 2*logBurst)
+		if until(p.logsPaid, now) <= logBurst {
+			p.last, p.lastAt = now, at
+			p.spend(cost/partsPerPass, now)
+			return
+		}
+	}
 	if at.TurnedAway {
 		p.spend(cost, now)
 		return
