@@ -15,10 +15,11 @@ const (
 	period = 100 * time.Millisecond
 
 	// A host whose cores are full has no room for a burst, so it is watched more closely,
-	// and brakes as soon as the agent has overdrawn a small allowance.
+	// and brakes as soon as the agent has overdrawn a small allowance. That must cover the listing of a hot line
+	// together with the brake's own rounds, or a brake that is on would never end.
 	fullPeriod = period / 5
-	fullShare  = 0.025
-	fullCredit = 250 * time.Millisecond
+	fullShare  = 0.04
+	fullCredit = 150 * time.Millisecond
 
 	// payerPeriods is how long a flood keeps the same payers, since each change of them is a report to the coordinator.
 	payerPeriods = 20

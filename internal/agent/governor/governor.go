@@ -36,6 +36,8 @@ var (
 
 const (
 	hotPerSecond = 100
+	// fullHotPeriod is the least time between two reads of a hot line on a full host.
+	fullHotPeriod = time.Second
 	// floodShare is the least part of the cores that is worth slowing the fleet's clock for.
 	floodShare = 0.12
 	// ownCredit lets a breakpoint take several turns of its equal part at once.
@@ -160,6 +162,9 @@ func (g *Governor) Delayed(breakpoint Key, delay time.Duration) (wait time.Durat
 	a, allowed := g.account(breakpoint, now), delayAllowed[g.isBusy()]
 	if a.lastDelay = delay; now.Before(a.hotUntil) {
 		allowed.share = hotDelayShare[g.isBusy()]
+		if g.brake.Load().IsFull() && !g.isQuiet(a, now) && until(a.notBefore, now) < fullHotPeriod {
+			a.notBefore = now.Add(fullHotPeriod)
+		}
 	}
 	a.delayPaid = owe(a.delayPaid, now, delay, allowed.share, allowed.credit+longestWait)
 	return g.wait(a, now)
