@@ -27,6 +27,7 @@ const (
 
 type flood struct {
 	wake     chan struct{}
+	read     chan struct{} // a hit or a caller is being read
 	watching atomic.Bool
 
 	// These need the governor's lock.
@@ -68,9 +69,11 @@ func (g *Governor) Excuse(cost time.Duration) {
 }
 
 // Busy notes work that cannot be refused. CPU time counts only while there is some.
-func (g *Governor) Busy() {
+func (g *Governor) Busy() { nudge(g.flood.wake) }
+
+func nudge(waiter chan struct{}) {
 	select {
-	case g.flood.wake <- struct{}{}:
+	case waiter <- struct{}{}:
 	default:
 	}
 }
@@ -119,13 +122,30 @@ func (g *Governor) awaitPeriod(ctx context.Context) (overdrawn bool) {
 		notify.Sleep(ctx, period)
 		return false
 	}
-	for range period / fullPeriod {
-		notify.Sleep(ctx, fullPeriod)
-		if _, overdrawn = g.strain(); overdrawn && !was {
-			break
+	end := time.NewTimer(period)
+	defer end.Stop()
+	for ended := false; !ended && (was || !overdrawn); {
+		var poll <-chan time.Time
+		if !g.hasHits() { // a burst of hits begins with reads, but a burst of changes gives no sign
+			poll = time.After(fullPeriod)
 		}
+		select {
+		case <-poll:
+		case <-g.flood.read:
+		case <-end.C:
+			ended = true
+		case <-ctx.Done():
+			ended = true
+		}
+		_, overdrawn = g.strain()
 	}
 	return overdrawn
+}
+
+func (g *Governor) hasHits() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.accounts) > 0
 }
 
 // Run asks for the brake during floods, which then cost the fleet real time instead of its deadlines.

@@ -106,7 +106,7 @@ type account struct {
 // New returns a host's governor.
 func New(meter Meter, fleet Fleet) *Governor {
 	g := &Governor{meter: meter, fleet: fleet, charged: meter.CPU(), meanCost: longestWork, accounts: map[Key]*account{}}
-	g.flood.wake = make(chan struct{}, 1)
+	g.flood.wake, g.flood.read = make(chan struct{}, 1), make(chan struct{}, 1)
 	g.brake.Sensed(meter.Now().Add(-time.Hour), meter.Sense(0), 1) // for its limit; the first reading has no use, and must not count as room
 	return g
 }
@@ -209,6 +209,7 @@ func (g *Governor) settle() (now time.Time) {
 func (g *Governor) charge(a *account, now time.Time) {
 	allowed := cpuAllowed[g.isBusy()]
 	a.effort += readEffort
+	nudge(g.flood.read)
 	if g.isQuiet(a, now) {
 		cost := time.Second
 		if a.logs {
