@@ -68,6 +68,13 @@ func (g *Governor) Excuse(cost time.Duration) {
 	g.flood.sendUntil = g.meter.Now().Add(aftermath)
 }
 
+// Overlook leaves out the cost of work that is done only because the clock is slow. That is no reason to keep it slow.
+func (g *Governor) Overlook(cost time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.excused += cost
+}
+
 // Busy notes work that cannot be refused. CPU time counts only while there is some.
 func (g *Governor) Busy() { nudge(g.flood.wake) }
 

@@ -20,6 +20,7 @@ const peersTimeout = 400 * time.Millisecond
 // guardConnections keeps the kernel from timing out members' connections in a pause.
 func (k *Keeper) guardConnections() error {
 	guard := tcptimer.Guard{Clock: k.config.Page, Members: k.withForks, Peers: fleetPeers{k}, Path: k.config.Dir.Path("tcp-limits"), Log: slog.Default()}
+	guard.Scanned = k.config.GuardWorked
 	guard.Run(k.config.Ctx)
 	return nil
 }

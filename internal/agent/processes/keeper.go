@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -39,6 +40,8 @@ type Config struct {
 	Dir     members.RunDir
 	Members *members.Table // only the Keeper adds and removes them
 	Clock   Clock
+	// GuardWorked is told how long each scan of the members' sockets took.
+	GuardWorked func(time.Duration)
 
 	// What a new member is given.
 	Page     *clock.Page

@@ -47,6 +47,8 @@ type Guard struct {
 	Path  string
 	Peers Peers
 	Log   *slog.Logger
+	// Scanned, if it is not nil, is told how long each scan took.
+	Scanned func(time.Duration)
 
 	open     recent          // full connections whose peers are members' open sockets
 	warned   recent          // those that Peers.Cramped has been told of
@@ -101,7 +103,11 @@ func (g *Guard) Run(ctx context.Context) {
 		} else if !slow && len(g.debts) > 0 {
 			g.report(g.restore(time.Duration(fleet - resumed)))
 		}
-		nextScan = real + max(int64(scanGap), scanShare*(g.Clock.Real()-real))
+		took := g.Clock.Real() - real
+		nextScan = real + max(int64(scanGap), scanShare*took)
+		if g.Scanned != nil {
+			g.Scanned(time.Duration(took))
+		}
 	}
 }
 
