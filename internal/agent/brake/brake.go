@@ -15,8 +15,10 @@ import (
 type Work uint8
 
 // The kinds of work. A burst is a few milliseconds of CPU time, and a flood is more than the agent's share of the cores.
+// A burst of hits comes as a breakpoint begins, before the governor has cut down its reads. Later ones are SteadyHits.
 const (
 	BurstOfHits Work = iota
+	SteadyHits
 	FloodOfHits
 	BurstOfChanges
 	FloodOfChanges
@@ -31,7 +33,8 @@ const (
 
 func (w Work) String() string {
 	return [...]string{
-		BurstOfHits:        "reading hits with no idle core",
+		BurstOfHits:        "reading the first hits with no idle core",
+		SteadyHits:         "reading hits with no idle core",
 		FloodOfHits:        "listing a flood of hits",
 		BurstOfChanges:     "changing breakpoints with no idle core",
 		FloodOfChanges:     "changing many breakpoints",
@@ -68,7 +71,9 @@ func (m *Machine) Needs(now time.Time, work Work) bool {
 	load, settled := m.Load(), m.Settled(now)
 	switch work {
 	case BurstOfHits, ArmingAllPasses: // a flood may follow, and engaging the horizon beside it would be too much
-		return load.IsFull()
+		return load.IsFull() && !load.HasRoom()
+	case SteadyHits: // a large fleet always has some host that is merely full
+		return load.IsExhausted()
 	case BurstOfChanges, SendingBuild: // these end by themselves
 		return settled.IsFull() && !settled.HasRoom()
 	case FloodOfHits:

@@ -21,6 +21,9 @@ const (
 	fullShare  = 0.04
 	fullCredit = 150 * time.Millisecond
 
+	// onsetTime is how long a breakpoint's first reads may take. One that has not been hot for coolTime can begin anew.
+	onsetTime, coolTime = time.Second, quietBurst
+
 	// payerPeriods is how long a flood keeps the same payers, since each change of them is a report to the coordinator.
 	payerPeriods = 20
 )
@@ -32,6 +35,7 @@ type flood struct {
 
 	// These need the governor's lock.
 	sendUntil time.Time
+	onset     time.Time       // when a breakpoint was last new here, or newly hot
 	passRate  float64         // in a real second, when the clock was last not slowed
 	paidAt    time.Time       // of the debt to a full host's allowance
 	changers  []hostapi.Payer // whose breakpoints were last added
@@ -90,8 +94,10 @@ func (g *Governor) work(isFlood bool) brake.Work {
 	switch hasHits := len(g.accounts) > 0; {
 	case hasHits && isFlood:
 		return brake.FloodOfHits
-	case hasHits:
+	case hasHits && g.meter.Now().Sub(g.flood.onset) < onsetTime:
 		return brake.BurstOfHits
+	case hasHits:
+		return brake.SteadyHits
 	case isFlood:
 		return brake.FloodOfChanges
 	}

@@ -26,3 +26,21 @@ func TestTheBrakeStaysOnlyForAFloodThatItHoldsBack(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnExhaustedHostBrakesForHitsAfterTheirOnset(t *testing.T) {
+	for use, wantLater := range map[float64]bool{0.8: false, 0.95: true} {
+		h := simulate(false)
+		overdrawnByABurst := func() bool {
+			h.noteUse(use, 1)
+			h.Passed(Key{Breakpoint: 1}, Seat{}, 0)
+			h.now, h.cpu = h.now.Add(fullPeriod), h.cpu+fullPeriod
+			_, overdrawn := h.strain()
+			return overdrawn
+		}
+		first := overdrawnByABurst()
+		h.now = h.now.Add(onsetTime)
+		if later := overdrawnByABurst(); !first || later != wantLater {
+			t.Errorf("at %v of the cores, the first burst brakes: %v; a later one: %v", use, first, later)
+		}
+	}
+}

@@ -26,8 +26,10 @@ type allowance struct {
 
 // What may be taken from a host with room to spare, and from a crowded one.
 var (
-	cpuAllowed   = map[bool]allowance{false: {0.15, 2 * time.Second}, true: {0.06, time.Second / 2}}
-	delayAllowed = map[bool]allowance{false: {1, time.Second}, true: {0.5, 200 * time.Millisecond}}
+	cpuAllowed = map[bool]allowance{false: {0.15, 2 * time.Second}, true: {0.06, time.Second / 2}}
+	// A full host reads fewer hits sooner than it brakes, so this is under fullShare.
+	cpuAllowedIfFull = allowance{0.03, time.Second}
+	delayAllowed     = map[bool]allowance{false: {1, time.Second}, true: {0.5, 200 * time.Millisecond}}
 	// A line is hot once it has been passed hotPerSecond, and so many times more.
 	hotBurst = map[bool]int{false: 100, true: 15}
 	// A delayed request may hold a lock. Not all passes of a hot line can be read anyway, so few are.
@@ -120,6 +122,9 @@ func (g *Governor) Passed(breakpoint Key, at Seat, ago time.Duration) {
 	then := a.asked.Add(-ago)
 	most := time.Duration(hotBurst[g.isBusy()]) * time.Second / hotPerSecond
 	if a.passesPaid = owe(a.passesPaid, then, time.Second, hotPerSecond, most); until(a.passesPaid, then) == most {
+		if then.After(a.hotUntil.Add(coolTime)) {
+			g.flood.onset = a.asked
+		}
 		a.hotUntil = then.Add(time.Second)
 	}
 	a.pass(at, a.logs, then)
@@ -194,7 +199,7 @@ func until(t, now time.Time) time.Duration {
 
 // settle adds the CPU time that the agent has used to its debt. Time that passed unwatched has paid for itself.
 func (g *Governor) settle() (now time.Time) {
-	now, cpu, allowed := g.meter.Now(), g.meter.CPU(), cpuAllowed[g.isBusy()]
+	now, cpu, allowed := g.meter.Now(), g.meter.CPU(), g.cpuAllowance()
 	onlySending := len(g.accounts) == 0 && now.Before(g.flood.sendUntil)
 	forgiven := min(cpu-g.charged, g.excused)
 	g.excused -= forgiven
@@ -207,7 +212,7 @@ func (g *Governor) settle() (now time.Time) {
 }
 
 func (g *Governor) charge(a *account, now time.Time) {
-	allowed := cpuAllowed[g.isBusy()]
+	allowed := g.cpuAllowance()
 	a.effort += readEffort
 	nudge(g.flood.read)
 	if g.isQuiet(a, now) {
@@ -227,7 +232,7 @@ func (g *Governor) wait(a *account, now time.Time) time.Duration {
 	if g.isQuiet(a, now) {
 		return until(a.notBefore, now)
 	}
-	wait := min(until(a.cpuPaid, now)-ownCredit, until(g.paidAt, now)-cpuAllowed[g.isBusy()].credit/2)
+	wait := min(until(a.cpuPaid, now)-ownCredit, until(g.paidAt, now)-g.cpuAllowance().credit/2)
 	if wait = max(wait, until(a.delayPaid, now)-delayAllowed[g.isBusy()].credit, until(a.notBefore, now)); wait > 0 {
 		wait = max(wait, retryEach*time.Duration(len(g.accounts)))
 	}
@@ -238,7 +243,7 @@ func (g *Governor) account(breakpoint Key, now time.Time) *account {
 	a := g.accounts[breakpoint]
 	if a == nil {
 		a = &account{logs: breakpoint.Logs}
-		g.accounts[breakpoint] = a
+		g.accounts[breakpoint], g.flood.onset = a, now
 	}
 	a.asked = now
 	return a
@@ -248,7 +253,7 @@ func (g *Governor) account(breakpoint Key, now time.Time) *account {
 func (g *Governor) review(fleetTime time.Duration) (load float64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	now, allowed := g.settle(), cpuAllowed[g.isBusy()]
+	now, allowed := g.settle(), g.cpuAllowance()
 	if g.recent.works > 0 {
 		g.meanCost = (g.meanCost + min(g.recent.cpu/time.Duration(g.recent.works), longestWork)) / 2
 	}
@@ -262,6 +267,13 @@ func (g *Governor) review(fleetTime time.Duration) (load float64) {
 		return now.Sub(a.asked) > 2*longestWait && now.After(a.cpuPaid) && now.After(a.paid)
 	})
 	return load
+}
+
+func (g *Governor) cpuAllowance() allowance {
+	if g.brake.Load().IsFull() {
+		return cpuAllowedIfFull
+	}
+	return cpuAllowed[g.isBusy()]
 }
 
 func (g *Governor) isBusy() bool { return g.brake.Load().IsBusy() }
