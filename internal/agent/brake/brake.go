@@ -74,7 +74,9 @@ func (m *Machine) Needs(now time.Time, work Work) bool {
 		return load.IsFull() && !load.HasRoom()
 	case SteadyHits: // a large fleet always has some host that is merely full
 		return load.IsExhausted()
-	case BurstOfChanges, SendingBuild: // these end by themselves
+	case BurstOfChanges: // many users make these all the time, on every host
+		return settled.IsExhausted()
+	case SendingBuild: // it ends by itself
 		return settled.IsFull() && !settled.HasRoom()
 	case FloodOfHits:
 		return !load.HasRoom()
