@@ -161,3 +161,44 @@ With load from inside, four runs of a capture and four of a logpoint had 8 abort
 
 What is left is about 0.15 ms for each hit that is only listed: two logs, each with JSON and five keys. An entry for a range of unread hits would remove most of it, but changes the stored format.
 While the horizon is engaged, the guard of TCP timers also took 18% of the daemons' time, as connections piled up.
+
+## Bursts do the harm
+
+With [bundles](hit-bundles.md), the next guess was that the brake itself was the remaining cost: under it, rounds and the guard of TCP timers took more CPU than listing did.
+So its uses were switched off one by one. Each cell has the aborts of 16 runs of `bench/harm --length 5s` with a capture. In brackets are those of 8 earlier runs, while the machine's own host was short of CPU.
+
+| | Load from outside | Load from inside |
+|---|---|---|
+| No breakpoint | 21 (11) | |
+| Bundles, and the brake as it was | 930 (1,789) | 154 (0) |
+| No brake for hits or arming; a hot line is read once a second | 27 (2,953) | 745 (262) |
+| And no brake for a build or for changes | 1,429 (1,616) | |
+| And the build is sent and copied over 3 s | 2,625 (1,941) | 2,748 (2,281) |
+
+The guess was half right. A steady 5% of the cores does little harm. But the first second has the build, and some 35 reads with cold caches, and one queue of 200 ms tips this workload into a collapse.
+The brake does help against that, even with load from outside, since timeouts last four times as long. In the second row, the brake for the build probably covered the first reads too.
+
+So the brake stays for a breakpoint's start, and then lets go. It had four reasons not to:
+
+- Its own rounds kept the agent over a full host's allowance of 2.5%. That is now 4%.
+- The guard of TCP timers works only while the clock is slow, and its time was charged too.
+- A flood was measured in fleet time, so one that the brake did not lower looked four times as large.
+- The governor allowed reads with 6% of the cores, which was more than the brake allowed. On sixty machines, one host so kept the clock at 0.27. A full host now reads with 3%, and only an exhausted one brakes after the first second.
+
+These were not measured apart, nor on sixty machines. Together with bundles, in turn with 20dd6a51:
+
+| | 20dd6a51 | After |
+|---|---|---|
+| Load from outside, no breakpoint: aborts in 12 runs | none | 6 in 1, and an election |
+| A capture, 24 runs | 4,516 in 12 | 1,222 in 9, of which one had 827 |
+| A logpoint, 12 runs | 2,597 in 9 | 24 in 3 |
+| The daemons' CPU with that capture, ms a second; 20 with nothing armed | 280 to 483 | 109 to 202 |
+| Load from inside, a capture, 12 runs | none | 17 in 2 |
+| Requests served in a real second, of 450 | 173 to 197 | 268 to 375 |
+
+**The control's count is still missed for a capture.** When in a run those aborts come was not traced. Engaging and lifting are bursts too, so the next thing to try is no brake at all after the first second.
+
+## A logpoint on a fan-out
+
+Ten goroutines of one request pass a logpoint together. Overlapping passes counted twelve times each, so that a hot line is known at once, and one such request used up a quiet breakpoint's whole allowance.
+A logpoint copies one process and no callers, so its pass now counts as a quarter, overlapping or not, up to 40 a second. The price is up to 60 more reads as a hot logpoint begins.

@@ -126,3 +126,19 @@ Three runs each, in turn with the plain budget:
 
 Each row had a control that aborted too. Half the stacks was a high price for no measurable gain, so both were dropped. A fleet that
 misses a deadline now and then by itself will do so more often under a hot capture.
+
+## What a capture ten deep still costs
+
+`BenchmarkCaptureDelay` on 12 quiet cores gave 33 to 34 ms of CPU and 9.3 to 9.6 ms of delay at 20dd6a51, in three runs. With a cheaper wait for the bell, among other changes, it gave 30 to 32 and 8.9 to 9.2.
+The aims are about a third and a half of the first figures, and both are missed. One profile on three cores had these parts, in ms for each capture:
+
+| Part | CPU |
+|---|---|
+| Copying ten processes | 9.6, of which 3.9 is `process_vm_readv`. Half of that call is the pinning of pages. |
+| The coordinator's calls for links and copies | up to 3.5 |
+| Waking and scheduling | 3.6 |
+| Storing it twice | 1.7 |
+| Packing | 1.2 |
+| Asking whether each caller is dumping core | 0.6 |
+
+Copying alone is over the aim, so sending links from agent to agent would not reach it. Callers' copies would have to be smaller, which loses values. Neither was built.
