@@ -143,10 +143,18 @@ func (f *fileTables) commit() (wrote bool) {
 	defer blameFile()
 	if f.changed {
 		_, sum := f.summary()
-		f.put(formatTable, summaryKey, binary.BigEndian.AppendUint64([]byte{format}, sum+f.added))
+		f.put(formatTable, summaryKey, binary.BigEndian.AppendUint64([]byte{f.neededFormat()}, sum+f.added))
 		check(f.tx.Commit())
 	}
 	return f.changed
+}
+
+// neededFormat returns the oldest format that has all that is in the file.
+func (f *fileTables) neededFormat() byte {
+	if f.tx.Bucket([]byte(BundlesTable)) == nil {
+		return firstSealedFormat
+	}
+	return format
 }
 
 func (f *fileTables) summary() (format int, sum uint64) {
@@ -158,7 +166,7 @@ func (f *fileTables) summary() (format int, sum uint64) {
 
 func writeFormat(tx *Tx) {
 	file := tx.tables.(*fileTables)
-	check(file.create(formatTable).Put([]byte(versionKey), []byte(strconv.Itoa(format))))
+	check(file.create(formatTable).Put([]byte(versionKey), []byte(strconv.Itoa(int(file.neededFormat())))))
 }
 
 // readFormat returns 0 for an empty file.

@@ -21,11 +21,14 @@ import (
 // format is the version of everything that lull stores. A change to a stored
 // type that old files do not decode into needs a new number and a Migration.
 // Format 2 packed the stacks. Format 3 added checksums, and the log of hits that both daemons share.
-// Format 4 added bundles of hits. A file of format 3 needs no conversion, and has format 4 from its next write.
+// Format 4 added bundles of hits. A file has format 3 until it has their table, so that the last release can still open most.
 const (
 	format            = 4
 	firstSealedFormat = 3
 )
+
+// BundlesTable names the table that only a file of format 4 has.
+const BundlesTable = "hit-blocks"
 
 const (
 	// lockPatience outlasts a daemon that is on its way out, such as the agent of a killed watchdog.

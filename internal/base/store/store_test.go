@@ -119,3 +119,17 @@ func TestMigrationIsAllOrNothing(t *testing.T) {
 		must.Succeed(t, db.Close())
 	}
 }
+
+func TestAFileHasTheNewestFormatOnlyOnceItNeedsThat(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "db")
+	for i, table := range []Table[int]{"plain", BundlesTable} {
+		db := must.Get(Open(path, Migration{}))
+		must.Succeed(t, table.Save(db, "key", 1))
+		if got := must.Get(db.readFormat()); got != firstSealedFormat+i {
+			t.Errorf("with the table %s, the file has format %d", table, got)
+		}
+		must.Succeed(t, db.Close())
+	}
+	mustOpen(t, path)
+}
