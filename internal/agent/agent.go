@@ -191,6 +191,7 @@ func (a *agent) open() (err error) {
 	a.hits.copies = a.keeping
 	a.steps = step.NewRunner(a.ctx, step.Config{
 		Members: &a.members, Parked: &a.parked, Pauses: a.pauses, Uplink: &a.uplink, Page: a.page, Plans: maker.Get, Describe: a.describeStep,
+		CopyEarly: a.keeping.CopyEarly,
 	})
 	a.processes, err = processes.Open(processes.Config{
 		Ctx: a.ctx, Home: a.config.Home, Users: a.config.Users, PodDir: a.config.PodDir, Dir: a.dir, Members: &a.members, Clock: memberClock{a.host},

@@ -91,7 +91,7 @@ func (c *coordinator) tell(event floor.Event) (o outcome) {
 			o.pause = e.Pause
 		case floor.StepBegun:
 			c.stepHosts[e.Step] = []int{e.From.Reading.(*thread).host.id}
-			if !e.IsRecorded {
+			if !e.IsRecorded() {
 				c.step = e.Step
 			}
 			c.Do(func() { c.beginStep(e) })
@@ -197,7 +197,7 @@ func (c *coordinator) beginStep(e floor.StepBegun) {
 			c.tell(floor.CancelStep{Step: e.Step, Why: begun.err})
 		case begun.needsFleet && c.stepHosts[e.Step] != nil:
 			c.count("the fleet runs for a step")
-			if !e.IsRecorded {
+			if !e.IsRecorded() {
 				c.tellHosts(func(a *agent) { a.steps.FleetWillRun(e.Step, a.time(), e.Beside...) })
 			}
 			c.later(time.Millisecond, func() { c.tell(floor.RunForStep{Step: e.Step}) })

@@ -49,9 +49,12 @@ type StepID struct {
 	Step uint64 `json:"step"`
 	// Beside has the steps that were under way when it began. All other earlier ones have ended.
 	Beside []uint64 `json:"beside,omitempty"`
-	// IsRecorded says that it is a record's, which nobody watches.
-	IsRecorded bool `json:"is_recorded,omitempty"`
+	// Record is the id of the first hit of its record, if it has one.
+	Record string `json:"record,omitempty"`
 }
+
+// IsRecorded reports whether the step is a record's, which nobody watches.
+func (id StepID) IsRecorded() bool { return id.Record != "" }
 
 // A Course is a step, and where it should end.
 type Course struct {

@@ -41,6 +41,7 @@ type Copies struct {
 	governor *governor.Governor
 	buffer   *dump.Buffer
 	leases   leases
+	early    sync.Map // of what returns a *dump.Copy, by earlyKey
 	glances  glances
 	forks    forkRoom
 	fitness  fitnesses
@@ -182,6 +183,9 @@ func (a *Copies) dump(ctx context.Context, request hostapi.DumpRequest) (hostapi
 		looking.Go(func() { ahead, _ = a.Look(ctx, hostapi.LookRequest{Start: request.Start, Follow: aheadSize}) }) // it only saves round trips
 	}
 	c, err := a.leases.lendBest(request, at, func() (*dump.Copy, error) {
+		if c := a.takeEarly(earlyKey{at, last}); c != nil {
+			return c, nil
+		}
 		return during(a.Members, at, func(m *members.Member) (*dump.Copy, error) { return a.copyMember(m, request, last) })
 	})
 	looking.Wait()

@@ -33,6 +33,8 @@ type Config struct {
 	Plans func(*members.Member, []hostapi.Goal) (map[hostapi.Goal]*hostapi.Plan, error)
 	// Describe returns what is known of a thread's hit with no reader.
 	Describe func(*parked.Thread) hostapi.HitRecord
+	// CopyEarly begins a record's copy of the process in which its step has ended.
+	CopyEarly func(m *members.Member, at hostapi.Start, record string)
 }
 
 // A Runner runs a Machine, and answers the coordinator's calls about steps. It is safe for concurrent use.
@@ -93,6 +95,7 @@ func (r *Runner) carryOut(effect Effect) {
 		l, p := r.legs[e.Leg], r.config.Parked.At(e.Thread)
 		show(p, l.plan)
 		go r.arrive(l.course.step, p, l.plan, e.Lease)
+		go r.copyEarly(l, e.Thread)
 	case Fail:
 		go r.fail(e.Step, e.Why.Error())
 	case Closed:
@@ -149,7 +152,7 @@ func (r *Runner) Begin(ctx context.Context, request hostapi.BeginStepRequest) (h
 			return begun, err
 		}
 		// Other hits may share the thread. A user's step takes it from other stops. Otherwise it goes on once all have let it.
-		if !request.IsRecorded && !r.config.Parked.IsAlsoRecorded(from) {
+		if !request.IsRecorded() && !r.config.Parked.IsAlsoRecorded(from) {
 			m.Traps.Resume(from.Hit)
 		}
 		from.Release()
@@ -218,7 +221,7 @@ func (r *Runner) Dispatch(p *parked.Thread) {
 	var known bool
 	r.do(func(m *Machine) {
 		known = m.Trapped(p.Breakpoint, p.Member.PID, p.At(), time.Now())
-		if known && r.legs[p.Breakpoint].course.isRecorded {
+		if known && r.legs[p.Breakpoint].course.record != "" {
 			p.MarkAsRecorded()
 		}
 	})
@@ -348,6 +351,15 @@ func (r *Runner) arrive(step uint64, p *parked.Thread, plan hostapi.LegPlan, lea
 	r.config.Pauses.Return(lease)
 	if ruling.Pause == 0 || !r.config.Pauses.Shown(p.At(), ruling.Pause) {
 		p.Release()
+	}
+}
+
+func (r *Runner) copyEarly(l *legTraps, at pause.Thread) {
+	r.mu.Lock() // which waits until the leg's traps are gone
+	record := l.course.record
+	r.mu.Unlock()
+	if record != "" {
+		r.config.CopyEarly(l.member, at, record)
 	}
 }
 

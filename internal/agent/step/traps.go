@@ -16,10 +16,10 @@ import (
 
 // A course is the marks of one step on a host.
 type course struct {
-	step       uint64
-	isRecorded bool
-	ctx        context.Context // ends with the step
-	cancel     context.CancelFunc
+	step   uint64
+	record string          // as in a hostapi.StepID
+	ctx    context.Context // ends with the step
+	cancel context.CancelFunc
 
 	marked  map[*members.Member]*marking
 	checked int64 // the fleet time at which it was first checked
@@ -32,7 +32,7 @@ type marking struct {
 }
 
 func newCourse(ctx context.Context, id hostapi.StepID) *course {
-	c := &course{step: id.Step, isRecorded: id.IsRecorded, marked: map[*members.Member]*marking{}}
+	c := &course{step: id.Step, record: id.Record, marked: map[*members.Member]*marking{}}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	return c
 }
@@ -62,7 +62,7 @@ func (r *Runner) writeMarks(m *members.Member, records *token.Process) error {
 			continue
 		}
 		all = append(all, token.MarkOf(c.step))
-		if first == 0 || !c.isRecorded {
+		if first == 0 || c.record == "" {
 			first = token.MarkOf(c.step)
 		}
 	}

@@ -61,7 +61,7 @@ func (r *referee) check(command string) error {
 				return errors.New("the fleet resumes while it is being copied")
 			}
 		case StepBegun:
-			if e.IsRecorded {
+			if e.IsRecorded() {
 				r.recorded[e.Step] = true
 				break
 			}

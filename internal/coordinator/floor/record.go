@@ -31,9 +31,6 @@ type record struct {
 	steps int   // begun so far
 }
 
-// isShown reports whether a user may see the hit. Nobody sees a record's.
-func (h *Hit) isShown() bool { return h != nil && h.Record == 0 }
-
 // keepsPause reports whether the record needs the pause that it is in. A nil record does not.
 func (r *record) keepsPause() bool { return r != nil && (r.step == nil || r.step.runsAlone()) }
 
@@ -66,7 +63,7 @@ func (m *Machine) advanceRecord(j *job) {
 	case r.steps == j.hit.Record:
 		m.endRecord(j, nil)
 	case m.isRecordsTurn():
-		course := hostapi.Course{Kind: api.StepOver, Patience: hostapi.StepPatience}
+		course := hostapi.Course{StepID: hostapi.StepID{Record: j.hit.ID}, Kind: api.StepOver, Patience: hostapi.StepPatience}
 		if j.hit.Into {
 			course.Kind = api.StepInto
 		}
@@ -103,7 +100,7 @@ func (m *Machine) recordOf(step uint64) *job {
 func (m *Machine) parkRecord(j *job, hit *Hit) {
 	r := j.record
 	m.emit(StepEnded{Step: r.step.id, Pause: m.pause})
-	hit.Record, r.at, r.step = j.hit.Record, hit, nil
+	r.at, r.step = hit, nil
 }
 
 func (m *Machine) failRecordedStep(j *job, why string) {

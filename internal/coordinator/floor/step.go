@@ -112,7 +112,7 @@ func (m *Machine) startStep(from *Hit, course hostapi.Course, limit time.Duratio
 	m.steps = token.NextStep(m.steps, course.Beside)
 	m.moves++
 	m.version++
-	course.Step, course.IsRecorded = m.steps, !from.isShown()
+	course.Step = m.steps
 	m.emit(StepBegun{course, from})
 	return &step{id: m.steps, from: from, limit: limit, time: allowance{end: m.now.Add(limit)}}
 }

@@ -173,7 +173,7 @@ func (s *stage) describe() string {
 		case Resume:
 			parts = append(parts, map[pacer.Pace]string{pacer.Normal: "resume", pacer.Step: "resume slowly"}[e.Pace])
 		case StepBegun:
-			if !e.From.isShown() {
+			if e.IsRecorded() {
 				parts = append(parts, "record steps")
 			}
 		case Copy:

@@ -71,7 +71,7 @@ func (c *Service) PlanAhead(stop *stacks.Stop, kinds ...api.StepKind) {
 
 // planRecordsNext plans the step that follows a record's arrival.
 func (c *Service) planRecordsNext(s *floor.Step, report hostapi.StepReport) {
-	if s == nil || !s.IsRecorded || report.View == nil {
+	if s == nil || !s.IsRecorded() || report.View == nil {
 		return
 	}
 	hit := report.Arrived.Hit.ID

@@ -137,7 +137,7 @@ func (c *Service) watchStep(s *floor.Step) {
 			idle = 0
 		}
 		switch {
-		case s.IsRecorded && fleetTime().Sub(began) >= recordedStepTime:
+		case s.IsRecorded() && fleetTime().Sub(began) >= recordedStepTime:
 			why = fmt.Sprintf("its goroutine was still waiting after %v of fleet time", recordedStepTime)
 		case idle >= idleChecks:
 			why = "it lost its request on the way to " + destinationOf(s.Course) + ": either that request ended, or its work went on where a step " +

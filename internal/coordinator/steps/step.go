@@ -106,7 +106,7 @@ func (c *Service) Run(s *floor.Step) {
 		c.Floor.Tell(floor.CancelStep{Step: s.Step, Why: err})
 	case reply.NeedsFleet:
 		var warning sync.WaitGroup
-		if !s.IsRecorded {
+		if !s.IsRecorded() {
 			warning.Go(func() { c.warnOfStep(s, warningPatience) })
 		}
 		c.follow(s, reply.Followed)
