@@ -86,5 +86,14 @@ func (o options) replaceHost(ctx context.Context, fleet *stage.Stage) error {
 		return errors.Join(errLeader, err)
 	}
 	fleet.Network.Set(fresh.Name, fleettest.Conditions{Delay: o.FarDelay})
-	return old.LoseMemory()
+	err = old.LoseMemory()
+	if err != nil {
+		return err
+	}
+	// Its proxy still answers, so lull cannot show that it is gone. This stands for its platform's word.
+	_, errSilent := fleet.Until(ctx, func(s api.Status) bool {
+		return !slices.ContainsFunc(s.Hosts, func(h api.Host) bool { return h.Name == old.Name && !h.Silent })
+	})
+	_, _ = fleet.Run(ctx, "forget", old.Name) // it may have left by itself
+	return errSilent
 }
