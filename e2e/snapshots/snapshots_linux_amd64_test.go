@@ -343,6 +343,7 @@ func TestAFaultCostsOnlyTheSnapshot(t *testing.T) {
 		if hit := hits[0]; len(hits) > 1 || !hit.Kept && hit.Note == "" {
 			t.Fatalf("after fault %d the hits are %+v", i, hits)
 		} else if hit.Kept {
+			equal(t, "the kind of a hit that is kept", hit.Kind, api.HitSnapshot)
 			equal(t, "the city", u.Print("start.Name", "--hit", hit.ID), fmt.Sprintf(`"c%d"`, i))
 		}
 		rig.Until(t, "no file is left unfinished", func() bool {

@@ -243,6 +243,9 @@ func (c *Service) GetHits(ctx context.Context, request api.HitsRequest) (api.Hit
 			hit.Note = c.noteOfEnded(ctx, hit.ID)
 		}
 		kept := c.Snapshots.Find(hit.ID)
+		if kept != nil && !kept.Private && hit.Kind == api.HitCapture { // an agent that has restarted knew nothing of its snapshot
+			hit.Kind = api.HitSnapshot
+		}
 		if kept != nil && hit.Kind == api.HitSnapshot { // it may have come from another coordinator after it was given up for lost
 			hit.Note = kept.Moments[0].Hit.Note
 		}
