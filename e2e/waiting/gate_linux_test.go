@@ -160,6 +160,17 @@ func TestARequestThatEnteredBeforeItsBreakpointStopsTheFleet(t *testing.T) {
 	r.wantStop(reply)
 }
 
+// The front service's deadline is shorter than a wait at the gate would be.
+func TestAServiceThatIsKnownToAddATagNeverWaitsAtTheGate(t *testing.T) {
+	r := startRelays(t)
+	r.wantDone(send(r.front+"/call?as=ada", nil))
+	r.ada.Do("break", "back", "main.work", "--mine")
+	time.Sleep(2 * time.Second) // longer than the horizon lingers after a command
+	r.wantStop(send(r.front+"/call?as=ada", nil))
+	r.ada.Do("clear", "1")
+	r.awaitFree()
+}
+
 func TestARequestIsServedAndCapturedIfStopsCannotBeHad(t *testing.T) {
 	r := startRelays(t)
 	r.ada.Do("break", "back", "main.work", "--mine")

@@ -99,6 +99,26 @@ func placeKeys(old []uint64, keys Gated) []uint64 {
 	return entries
 }
 
+// SentFromInside returns those of some keys whose tags a caller in the fleet has added to a request, or may add.
+func (p *Process) SentFromInside(keys Gated) (found []GateKey, _ error) {
+	if !p.core.tags || p.core.outdated {
+		return nil, nil
+	}
+	field, err := readBlock(p.mem, gateField(p.coreAddr, unsafe.Offsetof(abi.LullGate{}.Inside)), wordSize)
+	if err != nil {
+		return nil, err
+	}
+	var inside abi.LullTagSet
+	err = binary.Read(io.NewSectionReader(p.mem, int64(field.u64(0)), int64(unsafe.Sizeof(inside))), binary.LittleEndian, inside[:])
+	for key := range keys {
+		tag := uint32(key >> 1)
+		if word, bit := inside.Place(tag); *word&bit != 0 && uint64(key) == abi.LullKeyOfTag(tag) {
+			found = append(found, key)
+		}
+	}
+	return found, err
+}
+
 // WorksFor returns those of some keys that have a request which a goroutine handles, or was started by.
 func (p *Process) WorksFor(keys Gated) (found []GateKey, _ error) {
 	if !p.core.traces && !p.core.tags {

@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/orders"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/token"
 )
 
@@ -42,6 +43,9 @@ type Keeper struct {
 	mu    sync.Mutex                      // guards the rest; taken after a member's turn
 	early map[token.GateKey]time.Time     // until when each is kept, unless its breakpoint comes
 	seen  map[token.GateKey]time.Duration // the fleet time at which a request with each was last seen here
+
+	orders   *hostapi.Orders
+	standing token.Gated // the keys of their breakpoints
 }
 
 // New returns a Keeper that asks for nothing.
@@ -50,14 +54,17 @@ func New(config Config) *Keeper {
 }
 
 func (k *Keeper) keys() token.Gated {
-	keys := token.Gated{}
-	for _, intent := range k.config.Orders.Get().Intents.ByID {
-		if key := intent.GateKey(); key != 0 {
-			keys[key] = true
-		}
-	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if latest := k.config.Orders.Get(); latest != k.orders {
+		k.orders, k.standing = latest, token.Gated{}
+		for _, intent := range latest.Intents.ByID {
+			if key := intent.GateKey(); key != 0 {
+				k.standing[key] = true
+			}
+		}
+	}
+	keys := maps.Clone(k.standing)
 	maps.DeleteFunc(k.early, func(key token.GateKey, until time.Time) bool { return keys[key] || time.Now().After(until) })
 	for key := range k.early {
 		keys[key] = false
@@ -96,7 +103,8 @@ func (k *Keeper) markAll() {
 	}
 }
 
-// search looks for work on some requests, and reports whether there may be any.
+// search looks for work on some requests, and reports whether there may be any. Requests that
+// come from inside the fleet always count as here, since their senders must not wait at the gate.
 func (k *Keeper) search(keys token.Gated) (found bool) {
 	for _, m := range k.config.Members.Living() {
 		records := recordsOf(m)
@@ -104,6 +112,8 @@ func (k *Keeper) search(keys token.Gated) (found bool) {
 			continue
 		}
 		here, err := records.WorksFor(keys)
+		fromInside, _ := records.SentFromInside(keys) // it fails only if the process is gone
+		here = append(here, fromInside...)
 		if err != nil && m.ID.Alive() {
 			here = slices.Collect(maps.Keys(keys))
 		}

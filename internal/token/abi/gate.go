@@ -11,6 +11,16 @@ type LullGate struct {
 	// Keys stand for the requests, in the first Count entries. A key never moves, and a free entry is zero.
 	Count uint64
 	Keys  *[LullMaxGated]uint64
+	// Inside is written by the program. It has the tags that callers in the fleet have added to their requests.
+	Inside *LullTagSet
+}
+
+// A LullTagSet may seem to have a few tags more than it was given.
+type LullTagSet [64]uint32
+
+// Place returns the word and the bit that stand for a tag.
+func (s *LullTagSet) Place(tag uint32) (word *uint32, bit uint32) {
+	return &s[tag/32%uint32(len(s))], 1 << (tag % 32)
 }
 
 // LullEarlyKey is added to a key that some host may lack yet. Its requests wait only if they come from outside the fleet.

@@ -17,7 +17,7 @@ var layouts = map[int]string{
 	6: "813434f6b727b54f",
 	7: "716a5099dddad206",
 	8: "ffe3f31d6ca0c1c0",
-	9: "164a4855ee276a00",
+	9: "5e4f85c396c75689",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {

@@ -9,7 +9,25 @@ import (
 
 const lullGatePoll = 500e3 // nanoseconds
 
-var lullGated [LullMaxGated]uint64
+var (
+	lullGated        [LullMaxGated]uint64
+	lullTaggedInside LullTagSet
+)
+
+// lullNoteTagger remembers that a caller in the fleet adds a tag. It would feel a wait at the gate, so stops for that
+// tag keep the horizon engaged. A caller that has a caller of its own is a service, which may add anybody's tag.
+func lullNoteTagger(from *LullToken, tag uint32) {
+	word, bit := lullTaggedInside.Place(tag)
+	if from.Caller.Call == 0 || atomic.Load(word)&bit != 0 {
+		return
+	}
+	atomic.Or(word, bit)
+	if from.Above.Call != 0 {
+		for i := range lullTaggedInside {
+			atomic.Store(&lullTaggedInside[i], ^uint32(0))
+		}
+	}
+}
 
 // lullAwaitStops keeps a request that some breakpoint waits for from its handler, until a hit could stop the fleet.
 func lullAwaitStops(in *LullInbound) {

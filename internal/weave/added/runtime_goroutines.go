@@ -24,7 +24,7 @@ var lullCore = struct {
 	Awaited:      &lullAwaited,
 	Marked:       &lullMarked,
 	Steps:        &lullSteps,
-	Gate:         LullGate{Keys: &lullGated},
+	Gate:         LullGate{Keys: &lullGated, Inside: &lullTaggedInside},
 }}
 
 var (

@@ -78,7 +78,10 @@ func LullLabel(in *LullInbound, labels *LullLabels) *LullInbound {
 	if !in.Token.Enters() { // they may be where a header's tag is about to go
 		picks = in.Token.Unpack(lullCore.TagKey)
 	}
-	in.Token.Tag = labels.Tag(in.Token.Tag)
+	if tag := labels.Tag(in.Token.Tag); tag != in.Token.Tag {
+		lullNoteTagger(&in.Token, tag)
+		in.Token.Tag = tag
+	}
 	if !isTraced {
 		return lullWithPicks(in, picks)
 	}

@@ -48,6 +48,9 @@ func call(w http.ResponseWriter, r *http.Request) {
 	if parent := r.Header.Get("Traceparent"); parent != "" {
 		request.Header.Set("Traceparent", parent)
 	}
+	if owner := r.URL.Query().Get("as"); owner != "" {
+		request.Header.Set("Lull-Tag", owner)
+	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		fmt.Fprint(w, err)
