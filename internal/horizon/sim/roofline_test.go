@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -38,12 +40,15 @@ func TestStopsOnBusyMachines(t *testing.T) {
 	atMost(t, "rate", r.Rate(6, 14), Roofline(s, fastestClock, 6, 14))
 }
 
+var armedEvery = flag.Int("armed-every", 4, "the benchmarks arm one host in so many")
+
+// BenchmarkRateAgainstRoofline also reports the roofline, which is for a fleet with every host armed.
 func BenchmarkRateAgainstRoofline(b *testing.B) {
 	for _, hosts := range []int{56, 250, 1000} {
 		for i, weather := range []Weather{idleMachines, busyMachines} {
 			b.Run(fmt.Sprint(hosts, "/", []string{"idle", "busy"}[i]), func(b *testing.B) {
 				s := fleet(hosts, Link{}, 15*sec+ms)
-				s.Weather, s.Persist = weather, true
+				s.Weather, s.Persist, s.ArmedEvery = weather, true, *armedEvery
 				var r Result
 				for b.Loop() {
 					r = Run(s)
@@ -56,5 +61,29 @@ func BenchmarkRateAgainstRoofline(b *testing.B) {
 				b.ReportMetric(float64(host), "host-datagrams/s")
 			})
 		}
+	}
+}
+
+func BenchmarkStopsOnAThousandMachines(b *testing.B) {
+	const stops, paused, running = 100, 200 * ms, 400 * ms
+	for i, weather := range []Weather{idleMachines, busyMachines} {
+		b.Run([]string{"idle", "busy"}[i], func(b *testing.B) {
+			s := fleet(1000, Link{}, armedBy+stops*(paused+running), cycles(stops, paused, running)...)
+			s.Weather, s.ArmedEvery = weather, *armedEvery
+			var r Result
+			for b.Loop() {
+				r = Run(s)
+			}
+			if r.Violation != nil || r.Pauses != stops {
+				b.Fatalf("%d pauses: %v", r.Pauses, r.Violation)
+			}
+			for name, times := range map[string][]time.Duration{"still": r.Stilling, "confirmed": r.Stopping} {
+				slices.Sort(times)
+				b.ReportMetric(times[len(times)/2].Seconds()*1000, name+"-median-ms")
+				b.ReportMetric(times[(len(times)-1)*99/100].Seconds()*1000, name+"-p99-ms")
+			}
+			b.ReportMetric(r.Engaging[0].Seconds()*1000, "engage-ms")
+			b.ReportMetric(r.WorstSkew.Seconds()*1000, "skew-ms")
+		})
 	}
 }
