@@ -152,11 +152,16 @@ func (o *outstanding) furthest(good, bad Plan, limit, until int64) Plan {
 	return good
 }
 
-// distance returns the most by which two plans differ in a span of real time.
+// distance returns the most by which clocks on two plans differ in a span of real time. That includes
+// a clock which goes over from q to p meanwhile, since on a ramp it closes its gap only slowly.
 func distance(p, q *Plan, from, to int64) (most int64) {
 	a, b := p.pieceAt(from), q.pieceAt(from)
-	for at := from; ; at = min(a.end, b.end, to) {
-		if most = max(most, abs(a.at(at)-b.at(at))); at == to {
+	var ahead, behind int64 // the most that any such clock is, of p
+	for at, last := from, a.at(from); ; at = min(a.end, b.end, to) {
+		clock := a.at(at)
+		closed, gap := int64(float64(clock-last)*(1-1/openRatio)), clock-b.at(at)
+		ahead, behind, last = max(ahead-closed, -gap, 0), max(behind-closed, gap, 0), clock
+		if most = max(most, ahead+behind); at == to {
 			return most
 		}
 		if a.end == at {

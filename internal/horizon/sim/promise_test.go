@@ -56,7 +56,7 @@ func TestRandomScriptsWithPromises(t *testing.T) {
 	})
 }
 
-func TestRandomStallsWithPromises(t *testing.T) { checkRandomStalls(t, promising, 6) }
+func TestRandomStallsWithPromises(t *testing.T) { checkRandomStalls(t, promising) }
 
 func TestPromisingHostsThatStallOrAreIsolated(t *testing.T) {
 	for _, n := range promising[:3] {

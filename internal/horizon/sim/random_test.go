@@ -52,27 +52,37 @@ func agreement(s Script) time.Duration {
 }
 
 // Engineers arm, stop, step and clear at random, while agents stall for up to 300 ms and nothing else fails.
-func TestRandomStallsNeverPassTheTolerance(t *testing.T) { checkRandomStalls(t, networks, 1) }
+func TestRandomStallsNeverPassTheTolerance(t *testing.T) { checkRandomStalls(t, networks) }
 
-func checkRandomStalls(t *testing.T, networks []network, armedEvery int) {
+// In these, one host is still stalled on an earlier ramp, while another has come back behind the present one.
+func TestAHostThatComesBackBehindIsAllowedFor(t *testing.T) {
+	checkStalls(t, networks, 140)
+	checkStalls(t, networks, 1051)
+}
+
+func checkRandomStalls(t *testing.T, networks []network) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r, n := rand.New(rand.NewPCG(seed, 3)), networks[seed%uint64(len(networks))]
-			s := fleet(n.hosts, n.slow, turmoil+5*sec)
-			s.Seed, s.Weather, s.ArmedEvery = seed, n.weather, armedEvery
-			s.Steps = slices.DeleteFunc(Random(seed, n.hosts).Steps, func(s Step) bool { return slices.Contains(faults, s.Op) || s.Op == CatchUp })
-			for host := 2; host <= 6; host++ {
-				longestGap := sec << r.IntN(4)
-				for at := 2 * sec; at < s.Length; at += 310*ms + time.Duration(r.Int64N(int64(longestGap))) {
-					s.Steps = append(s.Steps, Step{At: at, Op: Stall, Host: host, For: min(300*ms, time.Duration(r.Int64N(int64(600*ms))))})
-				}
-			}
-			result := clean(t, s)
-			t.Log(result.Pauses, "pauses,", result.Lapses, "lapses")
-			if result.WorstSkew > horizon.DefaultTolerance {
-				t.Errorf("the skew is %v\n%v", result.WorstSkew, s)
-			}
+			checkStalls(t, networks, seed)
 		})
+	}
+}
+
+func checkStalls(t *testing.T, networks []network, seed uint64) {
+	r, n := rand.New(rand.NewPCG(seed, 3)), networks[seed%uint64(len(networks))]
+	s := fleet(n.hosts, n.slow, turmoil+5*sec)
+	s.Seed, s.Weather, s.ArmedEvery = seed, n.weather, n.armedEvery
+	s.Steps = slices.DeleteFunc(Random(seed, n.hosts).Steps, func(s Step) bool { return slices.Contains(faults, s.Op) || s.Op == CatchUp })
+	for host := 2; host <= 6; host++ {
+		longestGap := sec << r.IntN(4)
+		for at := 2 * sec; at < s.Length; at += 310*ms + time.Duration(r.Int64N(int64(longestGap))) {
+			s.Steps = append(s.Steps, Step{At: at, Op: Stall, Host: host, For: min(300*ms, time.Duration(r.Int64N(int64(600*ms))))})
+		}
+	}
+	result := clean(t, s)
+	t.Log(result.Pauses, "pauses,", result.Lapses, "lapses")
+	if result.WorstSkew > horizon.DefaultTolerance {
+		t.Errorf("the skew is %v\n%v", result.WorstSkew, s)
 	}
 }
