@@ -181,7 +181,7 @@ func (c *Coordinator) beginRamp(now int64) {
 	length := max(shortestRamp, doublings*step)
 	passing := (length/step + spareRounds) * r.booked // for the whole ramp to pass the ceiling
 	bookedLead := c.engagedLead()
-	if r.booked <= c.reach()*3/4 { // a near fleet builds the rest under the horizon, and so takes no longer than it needs
+	if max(r.booked, min(r.longestWait, 2*r.booked)) <= c.reach()*3/4 { // a near fleet builds the rest under the horizon, and so takes no longer than it needs
 		bookedLead = stallCover + stallCover/2
 	}
 	building := passing + bookedLead*r.booked/step
