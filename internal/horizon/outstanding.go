@@ -120,7 +120,7 @@ func (o *outstanding) centre(p *Plan) {
 	for i := range o.plans {
 		lowest, highest = min(lowest, o.plans[i].final), max(highest, o.plans[i].final)
 	}
-	ahead := p.final() - lowest - (highest-lowest)/2
+	ahead := min(p.final()-lowest-(highest-lowest)/2, p.Start+lead-p.Release)
 	if abs(ahead) > agreeable && p.Full > p.guidedUntil() {
 		p.Release, p.Full = p.Release+ahead, p.Full+ahead
 	}

@@ -18,6 +18,8 @@ var (
 
 func TestRandomScripts(t *testing.T) { checkRandomScripts(t, func(s Script) Script { return s }) }
 
+func TestGoingToTheMiddleNeverPassesTheLead(t *testing.T) { clean(t, Random(1059, 5)) }
+
 func checkRandomScripts(t *testing.T, alter func(Script) Script) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
