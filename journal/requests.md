@@ -47,3 +47,11 @@ A function that unlocks for a while under its own `defer` can mislead this, so a
 Nothing holds the request while its process is copied. An HTTP connection's goroutine may by then serve the next request, and the snapshot would show that one under the first's id.
 So a reader checks the id in the copy, and a copy that fails is discarded.
 So is one that lacks the registers of a request that computes, because its thread had no core. That happened in three runs of nine on overloaded cores. The command tries ten times.
+
+## A list under load
+
+With 600 processes on three cores and 500 other requests a second, a list took 179 to 203 ms, and the first 513 to 772 ms. During the first, the services used as much CPU as the agents, since its 600 stuck requests were arriving.
+Opening the processes for copying was only 7% of the agents' part.
+
+In later lists, 26% of the agents' samples went to finding again, in each process, what each deferred function unlocks and what each goroutine's first function is called.
+Both are now kept for each build. The gain in time has not been measured. Searching the records is next, with 17%.

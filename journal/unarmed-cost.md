@@ -100,3 +100,16 @@ Races of other pairs, with twelve rounds each and so about ±1.5, divide the los
 The profile still explains only half of the whole, of which the clock samplers' fixed share of the CPU accounts for a part.
 
 Not tried: the agent's patches give each process its own copy of four hot pages of the runtime, and of the vDSO. `gogo`, which lies near a patch, has twice its usual samples. `lull build` could make those patches in the file.
+
+Six runs of each, in turn, with four rounds of 5 s on six threads. Five races shared a quiet machine. Builds were not yet prepared ahead.
+
+| | % lost | Mean |
+|---|---|---|
+| 20dd6a51 | 4.9, 4.6, 6.1, 4.1, 7.8, 5.9 | 5.6 |
+| With the changes | 5.3, 4.2, 3.4, 3.9, 4.2, 4.3 | 4.2 |
+
+**One run is still over 5%, and 2% is far off.** The single rounds under `perf` lost more: 7.5 to 11.9% before, and 4.5 to 11.5% after.
+
+Empty calls were not measured well after the changes. On a busy machine, with one link, 20dd6a51 lost 8.4% of gRPC, 6.4% of HTTP and 7.6% of NATS requests.
+One profiled pair each gave 5.4% before and 4.5% after for gRPC, and 6.4% and 6.6% for HTTP, which then still had one more call in each read and write.
+The benchmarks now take `-layouts` and `-mine`. A quiet run of those, and of all transports, timed out on a starved machine and gave no figures.
