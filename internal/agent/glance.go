@@ -126,18 +126,17 @@ func (g *glance) forkAll(traced *image.Image) error {
 	defer replies.releaseReplies()
 	replies.holdReply(traced.Chain)
 	g.prolongHold()
-	payer := hostapi.Payer{User: v.intent.Owner, Breakpoint: int(v.Breakpoint)}
 	var ownErr error
 	var own sync.WaitGroup
 	own.Go(func() {
-		_, ownErr = a.copies.Glance(a.ctx, hostapi.DumpRequest{Start: v.At(), Name: g.name, Payer: payer})
+		_, ownErr = a.copies.Glance(a.ctx, hostapi.DumpRequest{Start: v.At(), Name: g.name})
 		if ownErr != nil && !v.Member.Traps.IsParked(v.Hit) {
 			ownErr = trap.ErrNotParked
 		}
 	})
 	surveyed, _ := lend.SurveyHit(v.Member, traced) // a plain build has no callers
 	surveyed.Callers = a.copies.FollowLinks(a.ctx, surveyed.Callers...)
-	_, err := uplink.Call(g.verdict, &a.uplink, hostapi.Sight, hostapi.Sighting{Name: g.name, At: v.At(), Payer: payer, Surveyed: surveyed})
+	_, err := uplink.Call(g.verdict, &a.uplink, hostapi.Sight, hostapi.Sighting{Name: g.name, At: v.At(), Surveyed: surveyed})
 	own.Wait()
 	g.isInTime = v.Member.Traps.IsParked(v.Hit) || replies.stillHolds(traced.Chain)
 	if err != nil {

@@ -71,9 +71,8 @@ const (
 
 // A Sighting is a pass that may be a snapshot's hit. Its agent glances at its process, under its name.
 type Sighting struct {
-	Name  string `json:"name"`
-	At    Start  `json:"at"`
-	Payer Payer  `json:"payer"`
+	Name string `json:"name"`
+	At   Start  `json:"at"`
 	Surveyed
 }
 
@@ -121,8 +120,6 @@ type DumpRequest struct {
 	TakeAnyRoom bool          `json:"take_any_room,omitempty"`
 	// IsGlanced says that the copy is to be made from the glance with its name.
 	IsGlanced bool `json:"is_glanced,omitempty"`
-	// Payer is charged if a glance makes its host slow the clock.
-	Payer Payer `json:"payer,omitzero"`
 	// MayPreview lets the host make no copy yet, if readers can read the glance's fork instead.
 	MayPreview bool `json:"may_preview,omitempty"`
 	// ReadSoon says that the copy may be read before it is stored.

@@ -28,7 +28,6 @@ const (
 	ArmingAtStart
 	StartingAfterPause
 	LargeCapture
-	BurstOfSnapshots
 )
 
 func (w Work) String() string {
@@ -44,7 +43,6 @@ func (w Work) String() string {
 		ArmingAtStart:      "arming a new build as it starts",
 		StartingAfterPause: "starting the processes that waited in a pause",
 		LargeCapture:       "copying a large capture",
-		BurstOfSnapshots:   "taking many snapshots with no idle core",
 	}[w]
 }
 
@@ -82,8 +80,6 @@ func (m *Machine) Needs(now time.Time, work Work) bool {
 		return !load.HasRoom()
 	case FloodOfChanges:
 		return !settled.HasRoom()
-	case BurstOfSnapshots:
-		return load.IsExhausted()
 	case LoadingSymbols:
 		return min(load.Idle(), load.Limit) <= float64(max(symbolCores, symbolCoresPerAgent*load.Agents))
 	default: // a thread waits for these, or they all begin in one instant, so idle cores do not help

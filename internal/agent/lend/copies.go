@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/members"
@@ -46,7 +45,6 @@ type Copies struct {
 	forks    forkRoom
 	fitness  fitnesses
 	storing  pace
-	bursts   forkBursts
 	ledSince atomic.Int64 // as in the last welcome
 
 	mu    sync.Mutex
@@ -71,7 +69,6 @@ func NewCopies(ctx context.Context, from Lender, memory int, current *orders.Cop
 	return &Copies{
 		Lender: from, ctx: ctx, orders: current, governor: budget,
 		buffer: dump.NewBuffer(memory), bases: map[baseKey]*base{},
-		bursts: forkBursts{allowance: rate.NewLimiter(forksPerSecond, forksAtOnce)},
 	}
 }
 

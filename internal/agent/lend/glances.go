@@ -326,7 +326,6 @@ func (a *Copies) glanceAt(m *members.Member, request hostapi.DumpRequest, spares
 				g.source.Roots = func() []image.Range { return a.rootsOf(m, request, false) }
 			}
 			g.err = a.look(g, sparesRunning)
-			a.noteFork(request.Payer)
 		})
 		if g.err == nil && !g.lacksPages || attempt == glanceAttempts {
 			return g

@@ -28,7 +28,6 @@ var errTooLate = errors.New("not copied, since its request went on before its ho
 type sighting struct {
 	walk
 	at      hostapi.Start
-	payer   hostapi.Payer
 	glanced map[uint64]*glanced // by incarnation; guarded by the walk until its work is over
 }
 
@@ -39,8 +38,8 @@ type glanced struct {
 	err      error
 }
 
-func (c *Service) newSighting(at hostapi.Start, payer hostapi.Payer) *sighting {
-	s := &sighting{at: at, payer: payer, glanced: map[uint64]*glanced{}}
+func (c *Service) newSighting(at hostapi.Start) *sighting {
+	s := &sighting{at: at, glanced: map[uint64]*glanced{}}
 	s.fleet, s.walker = c.Reach, s
 	return s
 }
@@ -69,7 +68,7 @@ func (s *sighting) take(ctx context.Context, process hosts.Resident, request hos
 		}
 		return
 	}
-	request.Name, request.HasBuild, request.Payer = rand.Text(), s.fleet.Readers.Has(process.Build), s.payer
+	request.Name, request.HasBuild = rand.Text(), s.fleet.Readers.Has(process.Build)
 	g := &glanced{Resident: process, request: request}
 	s.glanced[request.Incarnation] = g
 	s.work.Go(func() {
@@ -94,7 +93,7 @@ func (c *Service) Sight(ctx context.Context, request hostapi.Sighting) (api.None
 	}
 	ctx, cancel := context.WithTimeout(ctx, sightLimit)
 	defer cancel()
-	s := c.newSighting(request.At, request.Payer)
+	s := c.newSighting(request.At)
 	s.glanced[own.Incarnation] = &glanced{Resident: own, request: hostapi.DumpRequest{Start: request.At, Name: request.Name}}
 	s.follow(ctx, request.Surveyed)
 	s.work.Wait()
@@ -147,7 +146,7 @@ type Root struct{ Incarnation, G uint64 }
 func (c *Service) TakeNow(ctx context.Context, by floor.Holder, hit api.Hit, roots ...Root) (api.Hit, error) {
 	sight, cancel := context.WithTimeout(ctx, sightLimit)
 	defer cancel()
-	s := c.newSighting(hostapi.Start{Incarnation: roots[0].Incarnation}, hostapi.Payer{User: by.User})
+	s := c.newSighting(hostapi.Start{Incarnation: roots[0].Incarnation})
 	for _, root := range roots {
 		s.take(sight, c.Hosts.Find(root.Incarnation), hostapi.DumpRequest{Start: hostapi.Start{Incarnation: root.Incarnation}, G: root.G})
 	}
