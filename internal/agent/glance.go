@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"maps"
 	"sync"
 	"time"
 
@@ -29,7 +28,7 @@ const (
 	// slowestPark is how many times its limit a thread waits in real time, under a clock that is slow or stands still.
 	slowestPark = 16
 
-	tooManyGlances = "its passes came so fast that snapshots were delaying requests for half of the time"
+	tooManyGlances = "its passes came so fast that snapshots were delaying requests for half of the time, or taking all idle cores"
 	tooLateGlance  = "its host was too busy to copy it in the time that a request may wait"
 )
 
@@ -136,7 +135,8 @@ func (g *glance) forkAll(traced *image.Image) error {
 	})
 	surveyed, _ := lend.SurveyHit(v.Member, traced) // a plain build has no callers
 	surveyed.Callers = a.copies.FollowLinks(a.ctx, surveyed.Callers...)
-	_, err := uplink.Call(g.verdict, &a.uplink, hostapi.Sight, hostapi.Sighting{Name: g.name, At: v.At(), Surveyed: surveyed})
+	cost, err := uplink.Call(g.verdict, &a.uplink, hostapi.Sight, hostapi.Sighting{Name: g.name, At: v.At(), Cost: a.copies.GlanceCost(), Surveyed: surveyed})
+	a.glanceTime.charge(int(v.Breakpoint), cost, time.Now())
 	own.Wait()
 	g.isInTime = v.Member.Traps.IsParked(v.Hit) || replies.stillHolds(traced.Chain)
 	if err != nil {
@@ -215,54 +215,4 @@ func (v *visit) verdictContext() context.Context {
 		return v.glance.verdict
 	}
 	return v.Context()
-}
-
-// A timeShare lets each breakpoint keep some thread waiting for half of the time. Its zero value is ready.
-type timeShare struct {
-	mu    sync.Mutex
-	debts map[int]*timeDebt
-}
-
-// A timeDebt grows while some thread waits, and shrinks as fast while none does.
-type timeDebt struct {
-	waiting int
-	owed    time.Duration
-	asOf    time.Time
-}
-
-func (d *timeDebt) update(now time.Time) {
-	if d.waiting > 0 {
-		d.owed += now.Sub(d.asOf)
-	} else {
-		d.owed = max(0, d.owed-now.Sub(d.asOf))
-	}
-	d.asOf = now
-}
-
-// begin admits a wait of at most some limit, and returns what ends it, or nil. It also reports whether nothing was owed.
-func (s *timeShare) begin(breakpoint int, limit time.Duration, now time.Time) (done func(time.Time), isFirst bool) {
-	const burst = 4 // limits
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	maps.DeleteFunc(s.debts, func(_ int, d *timeDebt) bool {
-		d.update(now)
-		return d.waiting == 0 && d.owed == 0
-	})
-	if s.debts == nil {
-		s.debts = map[int]*timeDebt{}
-	}
-	if isFirst = s.debts[breakpoint] == nil; isFirst {
-		s.debts[breakpoint] = &timeDebt{asOf: now}
-	}
-	d := s.debts[breakpoint]
-	if d.owed > burst*limit {
-		return nil, false
-	}
-	d.waiting++
-	return func(now time.Time) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		d.update(now)
-		d.waiting--
-	}, isFirst
 }

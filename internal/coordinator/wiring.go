@@ -101,7 +101,7 @@ func (c *coordinator) wire() {
 	c.breakpoints = &breakpoints.Service{
 		Ctx: c.ctx, Began: c.began, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Counts: c.counts,
 		Recoveries: &c.recoveries, Skips: c.skips, Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor, Reach: c.reach,
-		Stacks: c.stacks, SnapshotWait: c.member.config.snapshotWait(),
+		Stacks: c.stacks, Admission: &c.backlog.Admission, SnapshotWait: c.member.config.snapshotWait(),
 	}
 	c.steps = &steps.Service{
 		Ctx: c.ctx, Orders: c.orders, Hosts: c.hosts, Tickets: c.tickets, Clock: c.clock, Floor: c.floor, Reach: c.reach,

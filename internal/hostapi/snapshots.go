@@ -43,8 +43,8 @@ var (
 	LinksAbove = rpc.NewMethod[token.Link, []token.Link]("agent/links-above")
 	// SurveyRunning is Survey for a caller that is not frozen.
 	SurveyRunning = rpc.NewMethod[token.Link, Surveyed]("agent/survey-running")
-	// Sight, from the agent of a pass, returns once the request's other processes have been glanced at.
-	Sight = rpc.NewMethod[Sighting, api.None]("host/sight")
+	// Sight, from the agent of a pass, returns once the request's other processes have been glanced at. It gives their Cost to an average host.
+	Sight = rpc.NewMethod[Sighting, time.Duration]("host/sight")
 	// KeepSighting then makes a snapshot of them, or drops them.
 	KeepSighting = rpc.NewMethod[SightingVerdict, api.None]("host/keep-sighting")
 )
@@ -73,6 +73,8 @@ const (
 type Sighting struct {
 	Name string `json:"name"`
 	At   Start  `json:"at"`
+	// Cost is as in Glanced.
+	Cost time.Duration `json:"cost,omitempty"`
 	Surveyed
 }
 
@@ -87,6 +89,8 @@ type SightingVerdict struct {
 // Glanced answers a Glance.
 type Glanced struct {
 	Surveyed
+	// Cost is how long the host's idle cores need to make up for the glance.
+	Cost time.Duration `json:"cost,omitempty"`
 	// Returned says that the start's call was over.
 	Returned bool `json:"returned,omitempty"`
 }

@@ -250,6 +250,7 @@ func (a *Copies) Glance(_ context.Context, request hostapi.DumpRequest) (hostapi
 			seen = a.sightAgain(seen, request, hit)
 		}
 		a.glances.name(request.Name, seen.glimpse, hit)
+		seen.reply.Cost = a.GlanceCost()
 		return seen.reply, nil
 	})
 }

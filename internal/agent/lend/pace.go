@@ -24,6 +24,14 @@ func coreShare(load brake.Load) float64 {
 	return 0.5
 }
 
+// GlanceCost is as in hostapi.Glanced.
+func (a *Copies) GlanceCost() time.Duration {
+	// This CPU time cannot wait: the fork, the page faults that follow in its parent, and the first reading.
+	const work, leastShare = 25 * time.Millisecond, 0.15
+	load := a.governor.Load()
+	return time.Duration(float64(work) / max(leastShare, load.Idle()/float64(max(load.Agents, 1))))
+}
+
 // A pace spaces out that work. Its zero value is ready.
 type pace struct {
 	mu   sync.Mutex

@@ -15,6 +15,8 @@ import (
 
 // A Backlog is safe for concurrent use, and its zero value is ready. It calls nothing while it is locked.
 type Backlog struct {
+	Admission Admission
+
 	mu       sync.Mutex
 	issued   uint64
 	tickets  map[*Ticket]bool

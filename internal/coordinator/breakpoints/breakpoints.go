@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/counts"
 	"lull.example/lull/internal/coordinator/floor"
@@ -106,6 +107,7 @@ type Service struct {
 	Floor        *floor.Floor
 	Reach        *reach.Service
 	Stacks       *stacks.Service
+	Admission    *backlog.Admission
 
 	plans      plans.Cache
 	history    snapshotHistory

@@ -61,7 +61,8 @@ func (h *snapshotHistory) countRetake(breakpoint int, standing map[int]hostapi.I
 	return h.retakes[breakpoint]
 }
 
-// chooseWay says how an intent's snapshots are taken, if it has any. It returns the reason if it has added the pause.
+// chooseWay says how an intent's snapshots are taken, if it has any, and waits for its turn if they are forks.
+// It returns the reason if it has added the pause.
 func (c *Service) chooseWay(ctx context.Context, intent *hostapi.Intent) (whyPause string) {
 	if !intent.Snapshot {
 		return ""
@@ -70,6 +71,9 @@ func (c *Service) chooseWay(ctx context.Context, intent *hostapi.Intent) (whyPau
 	if !intent.Stops() {
 		whyPause = c.whyPause(ctx, *intent)
 		intent.Pause = whyPause != ""
+	}
+	if !intent.Stops() {
+		c.Admission.Await(ctx)
 	}
 	return whyPause
 }

@@ -35,6 +35,7 @@ type glanced struct {
 	hosts.Resident
 	request  hostapi.DumpRequest
 	returned bool // its call had, by the time of the glance
+	cost     time.Duration
 	err      error
 }
 
@@ -73,7 +74,7 @@ func (s *sighting) take(ctx context.Context, process hosts.Resident, request hos
 	s.glanced[request.Incarnation] = g
 	s.work.Go(func() {
 		reply, err := hosts.Ask(ctx, hostapi.Glance, process, request)
-		g.returned, g.err = reply.Returned, err
+		g.returned, g.cost, g.err = reply.Returned, reply.Cost, err
 		s.follow(ctx, reply.Surveyed)
 	})
 }
@@ -86,20 +87,32 @@ func (s *sighting) drop(ctx context.Context) {
 }
 
 // Sight answers the call of that name.
-func (c *Service) Sight(ctx context.Context, request hostapi.Sighting) (api.None, error) {
+func (c *Service) Sight(ctx context.Context, request hostapi.Sighting) (time.Duration, error) {
 	own, err := c.Reach.OwnProcess(ctx, request.At.Incarnation)
 	if err != nil {
-		return api.None{}, err
+		return 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, sightLimit)
 	defer cancel()
 	s := c.newSighting(request.At)
-	s.glanced[own.Incarnation] = &glanced{Resident: own, request: hostapi.DumpRequest{Start: request.At, Name: request.Name}}
+	s.glanced[own.Incarnation] = &glanced{Resident: own, request: hostapi.DumpRequest{Start: request.At, Name: request.Name}, cost: request.Cost}
 	s.follow(ctx, request.Surveyed)
 	s.work.Wait()
 	c.sightings.Store(request.Name, s)
 	time.AfterFunc(hostapi.DumpLife, func() { c.sightings.Delete(request.Name) })
-	return api.None{}, nil
+	c.Backlog.Admission.Note(s.cost())
+	return s.cost(), nil
+}
+
+// cost is that of all its glances, shared among their hosts. So one busy host of a large fleet keeps nobody waiting.
+func (s *sighting) cost() time.Duration {
+	var total time.Duration
+	names := map[string]bool{}
+	for _, g := range s.glanced {
+		total += g.cost
+		names[g.Host] = true
+	}
+	return total / time.Duration(len(names))
 }
 
 // KeepSighting answers the call of that name.
