@@ -57,6 +57,8 @@ func (a *hitService) admitGlance(v *visit) (_ *glance, refusal string) {
 		return nil, ""
 	case !a.uplink.Connected():
 		return nil, pause.ErrUnheard.Error()
+	case a.copies.IsSwamped():
+		return nil, "its host was behind with earlier snapshots"
 	case !isHeld && v.Outcome != trap.Parked, !v.Member.Traps.IsParked(v.Hit):
 		if v.Outcome == trap.Parked { // the agent is here after all, so threads may wait for half of the time
 			time.AfterFunc(2*v.intent.ParkLimit()-v.age(), v.Member.Traps.ForgiveDebt)

@@ -52,7 +52,7 @@ func (s *timeShare) begin(breakpoint int, limit time.Duration, now time.Time) (d
 	}, isFirst
 }
 
-// charge adds the cost of one of a breakpoint's snapshots, as in hostapi.Glanced.
+// charge adds the cost of one of a breakpoint's snapshots, as hostapi.Sight gives it.
 func (s *timeShare) charge(breakpoint int, cost time.Duration, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -43,7 +43,7 @@ var (
 	LinksAbove = rpc.NewMethod[token.Link, []token.Link]("agent/links-above")
 	// SurveyRunning is Survey for a caller that is not frozen.
 	SurveyRunning = rpc.NewMethod[token.Link, Surveyed]("agent/survey-running")
-	// Sight, from the agent of a pass, returns once the request's other processes have been glanced at. It gives their Cost to an average host.
+	// Sight, from the agent of a pass, returns once the request's other processes have been glanced at. It says how soon their hosts could take another.
 	Sight = rpc.NewMethod[Sighting, time.Duration]("host/sight")
 	// KeepSighting then makes a snapshot of them, or drops them.
 	KeepSighting = rpc.NewMethod[SightingVerdict, api.None]("host/keep-sighting")
@@ -71,10 +71,9 @@ const (
 
 // A Sighting is a pass that may be a snapshot's hit. Its agent glances at its process, under its name.
 type Sighting struct {
-	Name string `json:"name"`
-	At   Start  `json:"at"`
-	// Cost is as in Glanced.
-	Cost time.Duration `json:"cost,omitempty"`
+	Name string     `json:"name"`
+	At   Start      `json:"at"`
+	Cost GlanceCost `json:"cost"`
 	Surveyed
 }
 
@@ -86,11 +85,16 @@ type SightingVerdict struct {
 	IsInTime bool `json:"is_in_time,omitempty"`
 }
 
+// A GlanceCost is how long a host needs before its next glance.
+type GlanceCost struct {
+	CPU     time.Duration `json:"cpu,omitempty"`     // for its idle cores to make up for this one
+	Backlog time.Duration `json:"backlog,omitempty"` // more, since forks are waiting to be copied
+}
+
 // Glanced answers a Glance.
 type Glanced struct {
 	Surveyed
-	// Cost is how long the host's idle cores need to make up for the glance.
-	Cost time.Duration `json:"cost,omitempty"`
+	Cost GlanceCost `json:"cost"`
 	// Returned says that the start's call was over.
 	Returned bool `json:"returned,omitempty"`
 }

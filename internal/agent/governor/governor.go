@@ -62,6 +62,7 @@ type Meter interface {
 
 // A Governor is safe for concurrent use. It calls nothing but its meter while it is locked.
 type Governor struct {
+	idle  idleGauge
 	meter Meter
 	fleet Fleet
 	flood flood

@@ -59,6 +59,15 @@ type forkRoom struct {
 	forks map[*fitness]int64 // with the most memory that each could come to take
 }
 
+// mostForks bounds those of one host, however much memory it has.
+const mostForks = 128
+
+func (r *forkRoom) count() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.forks)
+}
+
 // reserve makes room for a fork until free is called, or says why there is none.
 func (r *forkRoom) reserve(of fitness, size int64) (free func(), _ error) {
 	const tasksOfFork, tasksForService = 2, 32
@@ -71,6 +80,8 @@ func (r *forkRoom) reserve(of fitness, size int64) (free func(), _ error) {
 		}
 	}
 	switch {
+	case len(r.forks) >= mostForks:
+		return nil, errors.New("its host is behind with earlier snapshots")
 	case of.spare < inCgroups+size/2 || of.machineSpare < 2*onMachine:
 		return nil, errors.New("it has too little memory to spare for a fork")
 	case of.spareTasks < tasks+tasksForService:

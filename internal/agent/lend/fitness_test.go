@@ -21,3 +21,15 @@ func TestForksTogetherStayWithinTheirCgroups(t *testing.T) {
 	free()
 	reserve("one after the first", pod, true)
 }
+
+func TestAHostHasOnlySoManyForks(t *testing.T) {
+	t.Parallel()
+	var room forkRoom
+	ample := fitness{spare: 1 << 40, machineSpare: 1 << 40, spareTasks: 1 << 20}
+	for i := range mostForks + 1 {
+		_, err := room.reserve(ample, 1)
+		if (err != nil) != (i == mostForks) {
+			t.Fatalf("fork %d: %v", i+1, err)
+		}
+	}
+}

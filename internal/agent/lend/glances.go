@@ -30,6 +30,8 @@ const (
 	largestFork = 96 << 20
 	// glanceAttempts allows for a process that is caught in an exec, or with no thread asleep. The last attempt makes no fork.
 	glanceAttempts = 3
+	// coreWait outlasts a thread's wait for its turn on full cores.
+	coreWait = 500 * time.Millisecond
 )
 
 // A glimpse is one glance at a member. It serves all who had asked before it began.
@@ -53,7 +55,6 @@ type glimpse struct {
 // A namedGlimpse waits for the coordinator to have it copied.
 type namedGlimpse struct {
 	*glimpse
-	began   time.Time
 	hit     *target.Thread
 	expiry  *time.Timer
 	preview atomic.Pointer[preview]
@@ -118,7 +119,7 @@ func (t *glances) name(name string, g *glimpse, hit *target.Thread) {
 	t.drop(name)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.byName[name] = &namedGlimpse{glimpse: g, hit: hit, began: time.Now(), expiry: time.AfterFunc(hostapi.DumpLife, func() { t.drop(name) })}
+	t.byName[name] = &namedGlimpse{glimpse: g, hit: hit, expiry: time.AfterFunc(hostapi.DumpLife, func() { t.drop(name) })}
 }
 
 // use returns the glimpse with a name, which then stays for another DumpLife, or nil. Release must follow.
@@ -151,19 +152,6 @@ func (t *glances) dropAll() {
 	for _, name := range names {
 		t.drop(name)
 	}
-}
-
-// isBehind reports whether a fork has waited to be copied for far longer than a burst of snapshots explains.
-func (t *glances) isBehind() bool {
-	const long = 2 * time.Minute
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, g := range t.byName {
-		if time.Since(g.began) > long {
-			return true
-		}
-	}
-	return false
 }
 
 // FollowLeader ends the forks that were made for an earlier leader, since the new one knows of none.
@@ -204,7 +192,6 @@ func (a *Copies) CheckGlance(_ context.Context, isWanted bool) (list []hostapi.F
 	if !isWanted {
 		return nil, nil
 	}
-	isBehind := a.glances.isBehind() && a.governor.Load().IsFull() // a pause frees the cores, and more forks would take them from the services
 	for _, m := range a.Members.Living() {
 		if m.Local == nil {
 			continue
@@ -217,8 +204,6 @@ func (a *Copies) CheckGlance(_ context.Context, isWanted bool) (list []hostapi.F
 			continue
 		case err != nil:
 			member.Problem = fmt.Sprintf("%s: %v", m.Name, err)
-		case isBehind:
-			member.Problem = "a host's cores are full, and it is behind with earlier snapshots"
 		}
 		list = append(list, member)
 	}
@@ -319,6 +304,10 @@ func (g *glimpse) runsUnseen(goroutine uint64) bool {
 func (a *Copies) glanceAt(m *members.Member, request hostapi.DumpRequest, sparesRunning bool) *glimpse {
 	whyUnforked := a.whyUnforked(m)
 	mayEnd := request.Hit != 0 && a.fitness.of(m, fitnessLife).isInit // as after log.Fatal
+	manner := freeze.GlanceRequest{SparesRunning: sparesRunning}
+	if request.G != 0 { // it has no breakpoint, so no request waits for it
+		manner.LateWait = coreWait
+	}
 	for attempt := 1; ; attempt++ {
 		needsRoots := whyUnforked != nil || mayEnd
 		g := a.glances.take(m, sparesRunning && !needsRoots, func(g *glimpse) {
@@ -326,7 +315,7 @@ func (a *Copies) glanceAt(m *members.Member, request hostapi.DumpRequest, spares
 			if needsRoots {
 				g.source.Roots = func() []image.Range { return a.rootsOf(m, request, false) }
 			}
-			g.err = a.look(g, sparesRunning)
+			g.err = a.look(g, manner)
 		})
 		if g.err == nil && !g.lacksPages || attempt == glanceAttempts {
 			return g
@@ -338,13 +327,13 @@ func (a *Copies) glanceAt(m *members.Member, request hostapi.DumpRequest, spares
 	}
 }
 
-func (a *Copies) look(g *glimpse, sparesRunning bool) error {
+func (a *Copies) look(g *glimpse, request freeze.GlanceRequest) error {
 	local := g.member.Local
 	planned, err := dump.PlanGlance(g.source)
 	if err != nil {
 		return err
 	}
-	request := freeze.GlanceRequest{Pages: planned.Asked, Fork: g.whyUnforked == nil, SparesRunning: sparesRunning}
+	request.Pages, request.Fork = planned.Asked, g.whyUnforked == nil
 	if request.Fork {
 		request.Unmapped, err = planned.SharedFiles()
 	}

@@ -5,60 +5,77 @@ import (
 	"sync"
 	"time"
 
-	"lull.example/lull/internal/agent/brake"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/hostapi"
 )
 
 // These bound the agent's CPU time for each byte. Copying includes the search for garbage, and sending includes the sums and the shrinking.
 const copyingCost, sendingCost = 1 * time.Nanosecond, 2 * time.Nanosecond
 
-// coreShare is how much of one core an agent may spend on storing snapshots while its services run. The kernel's priorities cannot
-// see to that, since an agent has its own session or cgroup, and so as good a claim to the cores as all its services together.
-func coreShare(load brake.Load) float64 {
-	switch {
-	case load.IsExhausted():
-		return 0.15
-	case load.IsFull():
-		return 0.25
-	}
-	return 0.5
-}
+// The kernel's priorities cannot make snapshots yield to services: an agent has its own session or cgroup,
+// and so as good a claim to the cores as all its services together. So it takes only from what is idle.
 
-// GlanceCost is as in hostapi.Glanced.
-func (a *Copies) GlanceCost() time.Duration {
-	// This CPU time cannot wait: the fork, the page faults that follow in its parent, and the first reading.
-	const work, leastShare = 25 * time.Millisecond, 0.15
+// storingShare is how much of one core an agent may spend on storing.
+func (a *Copies) storingShare() float64 {
+	const least, most = 0.1, 0.5
 	load := a.governor.Load()
-	return time.Duration(float64(work) / max(leastShare, load.Idle()/float64(max(load.Agents, 1))))
+	reserve := min(1, load.Cores/10) // some cores look idle even while services queue for others
+	return min(max(least, (a.governor.IdleNow()-reserve)/float64(max(load.Agents, 1))), most)
 }
 
-// A pace spaces out that work. Its zero value is ready.
+// GlanceCost says how soon the host could take another glance.
+func (a *Copies) GlanceCost() hostapi.GlanceCost {
+	// This CPU time cannot wait: the fork, the page faults that follow in its parent, and the first reading.
+	const work, leastCores = 25 * time.Millisecond, 0.5
+	const usualForks, delayPerFork = 8, 10 * time.Millisecond
+	share := max(leastCores, a.governor.IdleNow()) / float64(max(a.governor.Load().Agents, 1))
+	return hostapi.GlanceCost{CPU: time.Duration(float64(work) / share), Backlog: time.Duration(max(0, a.forks.count()-usualForks)) * delayPerFork}
+}
+
+// IsSwamped reports whether the host will make no more forks until some have been copied.
+func (a *Copies) IsSwamped() bool { return a.forks.count() >= mostForks }
+
+// A pace keeps storing within its share, which may change at any time. Its zero value is ready.
 type pace struct {
 	mu   sync.Mutex
-	next time.Time
+	debt time.Duration // of CPU time
+	asOf time.Time
 }
 
-// book returns how long some work must wait.
-func (p *pace) book(work time.Duration, share float64) time.Duration {
-	const burst = 10 * time.Millisecond
+// book adds some work to the debt if that has been paid off, or if the work is done already. Otherwise it returns how long to wait.
+func (p *pace) book(work time.Duration, share float64, isDone bool) (wait time.Duration) {
+	const burst, longestRest = 5 * time.Millisecond, time.Second // after a few seconds the host would count as stalled
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	wait := max(p.next.Sub(now), -burst)
-	p.next = now.Add(wait + time.Duration(float64(work)/share))
-	return wait
-}
-
-// charge books some work, and returns how long it should wait. In a pause the cores are idle, and other copies may need the room.
-func (a *Copies) charge(work time.Duration) (wait time.Duration) {
-	const overhead = 3 // on full cores, and with the collector's part
-	a.governor.Excuse(overhead * work)
-	if a.Pauses.Paused() {
-		return 0
+	p.debt, p.asOf = max(0, p.debt-time.Duration(share*float64(min(now.Sub(p.asOf), time.Hour)))), now
+	if p.debt > burst && !isDone {
+		return time.Duration(float64(p.debt) / share)
 	}
-	return a.storing.book(work, coreShare(a.governor.Load()))
+	p.debt = min(p.debt+work, time.Duration(share*float64(longestRest)))
+	return 0
 }
 
+// excusedPerBooked allows for full cores, and the collector's part.
+const excusedPerBooked = 3
+
+// charge books work that has been done. In a pause the cores are idle, and other copies may need the room.
+func (a *Copies) charge(work time.Duration) {
+	a.governor.Excuse(excusedPerBooked * work)
+	if !a.Pauses.Paused() {
+		a.storing.book(work, a.storingShare(), true)
+	}
+}
+
+// awaitPace waits until some work may be done, and books it.
 func (a *Copies) awaitPace(ctx context.Context, work time.Duration) {
-	notify.Sleep(ctx, a.charge(work))
+	const longestSleep = 100 * time.Millisecond
+	defer a.governor.Excuse(excusedPerBooked * work)
+	for ctx.Err() == nil && !a.Pauses.Paused() {
+		wait := a.storing.book(work, a.storingShare(), false)
+		if wait == 0 {
+			return
+		}
+		notify.Sleep(ctx, min(wait, longestSleep))
+	}
 }

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
+	"lull.example/lull/internal/base/notify"
 )
 
 const (
@@ -19,7 +19,8 @@ const (
 // can be made to wait, since a request is not kept at its breakpoint. Its zero value is ready.
 type Admission struct {
 	mu      sync.Mutex
-	turns   *rate.Limiter // of nanoseconds
+	turn    chan struct{} // full while the first in the queue waits
+	next    time.Time
 	cost    time.Duration
 	notedAt time.Time
 }
@@ -28,18 +29,32 @@ type Admission struct {
 func (a *Admission) Note(cost time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.turns == nil {
-		a.turns = rate.NewLimiter(rate.Limit(time.Second), int(admittedAtOnce))
-	}
-	a.cost, a.notedAt = min(cost, admittedAtOnce), time.Now()
+	a.cost, a.notedAt = min(cost, costLife/2), time.Now()
 }
 
-// Await returns when it is a new breakpoint's turn. Turns come in the order of the calls.
+// Await returns when it is a new breakpoint's turn, or ctx ends. Turns come in the order of the calls.
 func (a *Admission) Await(ctx context.Context) {
 	a.mu.Lock()
-	turns, cost, notedAt := a.turns, a.cost, a.notedAt
-	a.mu.Unlock()
-	if time.Since(notedAt) < costLife {
-		_ = turns.WaitN(ctx, int(cost)) // a caller that cannot wait so long goes ahead
+	if a.turn == nil {
+		a.turn = make(chan struct{}, 1)
 	}
+	a.mu.Unlock()
+	select {
+	case a.turn <- struct{}{}:
+		notify.Sleep(ctx, a.book())
+		<-a.turn
+	case <-ctx.Done():
+	}
+}
+
+// book returns how long the first in the queue must wait.
+func (a *Admission) book() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if time.Since(a.notedAt) >= costLife {
+		return 0
+	}
+	wait := max(time.Until(a.next), -admittedAtOnce) + a.cost
+	a.next = time.Now().Add(wait)
+	return wait
 }

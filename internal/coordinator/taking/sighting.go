@@ -35,7 +35,7 @@ type glanced struct {
 	hosts.Resident
 	request  hostapi.DumpRequest
 	returned bool // its call had, by the time of the glance
-	cost     time.Duration
+	cost     hostapi.GlanceCost
 	err      error
 }
 
@@ -104,15 +104,15 @@ func (c *Service) Sight(ctx context.Context, request hostapi.Sighting) (time.Dur
 	return s.cost(), nil
 }
 
-// cost is that of all its glances, shared among their hosts. So one busy host of a large fleet keeps nobody waiting.
+// cost shares the glances' CPU among their hosts. So one busy host of a large fleet keeps nobody waiting, until it falls behind.
 func (s *sighting) cost() time.Duration {
-	var total time.Duration
+	var total, backlog time.Duration
 	names := map[string]bool{}
 	for _, g := range s.glanced {
-		total += g.cost
+		total, backlog = total+g.cost.CPU, max(backlog, g.cost.Backlog)
 		names[g.Host] = true
 	}
-	return total / time.Duration(len(names))
+	return total/time.Duration(len(names)) + backlog
 }
 
 // KeepSighting answers the call of that name.

@@ -43,6 +43,8 @@ type GlanceRequest struct {
 	Unmapped family.Unmapped
 	// SparesRunning leaves running threads alone too, so their registers are not known. Only a sleeping thread then depends on the tracer.
 	SparesRunning bool
+	// LateWait is how much longer it waits for the registers of a thread that has no core. The others run meanwhile.
+	LateWait time.Duration
 }
 
 // A Glimpse is a process at one moment.
@@ -193,7 +195,7 @@ func (g *glance) advance(p *process) (isOver bool, _ error) {
 		g.isTorn = g.isTorn || awaitsFork
 		g.letGo(p)
 	}
-	if g.request.Fork && !g.forker.isBack() || len(late) > 0 && !g.isTorn && time.Since(g.began) < g.Stood+gatherLimit {
+	if g.request.Fork && !g.forker.isBack() || len(late) > 0 && !g.isTorn && time.Since(g.began) < g.Stood+gatherLimit+g.request.LateWait {
 		return false, nil
 	}
 	g.describe(p, func(thread) bool { return true })
