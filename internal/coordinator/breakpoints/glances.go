@@ -17,33 +17,31 @@ import (
 const (
 	// mostRetakes is how many partial snapshots do not use up a breakpoint. It bounds them while some fault lasts.
 	mostRetakes = 2
-	// mostRoutes bounds the locations whose requests' groups are remembered.
-	mostRoutes = 4096
+	// smallFleet is the most hosts on which a pause is cheap enough to spend on the mere chance of a large caller.
+	smallFleet = 8
 )
-
-type location struct{ group, text string }
 
 // snapshotHistory has what earlier snapshots have shown. Its zero value is ready.
 type snapshotHistory struct {
 	mu      sync.Mutex
-	routes  map[location][]string // the groups that a location's snapshots have had
-	retakes map[int]int           // by breakpoint
+	routes  map[string][]string // the groups that each group's snapshots have had
+	retakes map[int]int         // by breakpoint
 }
 
-func (h *snapshotHistory) routeOf(intent hostapi.Intent) []string {
+func (h *snapshotHistory) routeOf(group string) []string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.routes[location{intent.Group, intent.Location}]
+	return h.routes[group]
 }
 
-func (h *snapshotHistory) noteRoute(intent hostapi.Intent, groups []string) {
+func (h *snapshotHistory) noteRoute(group string, route []string) {
+	const mostRoutes = 4096
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.routes == nil || len(h.routes) > mostRoutes {
-		h.routes = map[location][]string{}
+		h.routes = map[string][]string{}
 	}
-	at := location{intent.Group, intent.Location}
-	h.routes[at] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.routes[at], groups))))
+	h.routes[group] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.routes[group], route))))
 }
 
 // countRetake returns how many a breakpoint has had, with this one.
@@ -79,14 +77,15 @@ func (c *Service) chooseWay(ctx context.Context, intent *hostapi.Intent) (whyPau
 }
 
 // whyPause says why an intent's snapshots might not be whole while the fleet runs, or is empty.
-// Until a location has had a snapshot, any service from `lull build` could be one of its callers.
+// Until a group has had a snapshot, any service from `lull build` could be one of its callers. A large fleet finds out by trying.
 func (c *Service) whyPause(ctx context.Context, intent hostapi.Intent) string {
 	members := c.Hosts.Residents(func(p api.Process) bool { return intent.Covers(p.Group) })
 	if !slices.ContainsFunc(members, isGo) {
 		return "no member runs yet, so there is no telling how large they are"
 	}
-	route := c.history.routeOf(intent)
-	mayBeOnRoute := func(group string) bool { return intent.Covers(group) || route == nil || slices.Contains(route, group) }
+	route := c.history.routeOf(intent.Group)
+	suspectsAll := route == nil && len(c.Hosts.Connected()) <= smallFleet
+	mayBeOnRoute := func(group string) bool { return intent.Covers(group) || suspectsAll || slices.Contains(route, group) }
 	links := map[*hosts.Link]bool{}
 	for _, member := range c.Hosts.Residents(func(p api.Process) bool { return !p.NotGo && mayBeOnRoute(p.Group) }) {
 		if !member.Link.IsSilent() {
@@ -114,8 +113,10 @@ func (c *Service) ReviewSnapshot(ctx context.Context, id int, groups []string, s
 	if !stands {
 		return false
 	}
+	if shortfall == hostapi.Whole || shortfall == hostapi.Unforked { // so all its callers were found
+		c.history.noteRoute(intent.Group, groups)
+	}
 	if shortfall == hostapi.Whole {
-		c.history.noteRoute(intent, groups)
 		return false
 	}
 	retakes := c.history.countRetake(id, standing)
