@@ -8,7 +8,7 @@ import (
 // mapEntries is the most that a Map keeps, unless it has a limit of its own.
 const mapEntries = 4096
 
-// A Map keeps the results of a pure function. Unlike a Cache it never makes one caller
+// A Map keeps the results of a pure function. Unlike a Cache's, its Get never makes one caller
 // wait for another: calls that overlap each do the work, and all get the first result.
 // It is safe for concurrent use, and its zero value is ready.
 type Map[Key comparable, Value any] struct {
@@ -16,6 +16,7 @@ type Map[Key comparable, Value any] struct {
 	Limit int
 
 	entries sync.Map
+	turns   sync.Map // see TakeTurn
 	count   atomic.Int64
 }
 

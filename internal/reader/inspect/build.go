@@ -59,7 +59,7 @@ func (s *tables) programFor(p *Process) *expr.Program {
 
 func (x *index) Code() (*interp.Program, error) {
 	s := x.tables // so that the build does not keep the asker
-	code := s.names.code.Get(struct{}{}, func() (code openCode) {
+	code := s.names.code.Share(struct{}{}, func() (code openCode) {
 		var files []io.ReaderAt
 		for _, module := range s.exe.Modules() {
 			files = append(files, module.Reader)

@@ -59,7 +59,7 @@ func (s *tables) rootsOf(unit *symbols.Unit) map[uint64][]image.Root {
 	if !s.hasRoots(unit) {
 		return nil
 	}
-	return s.roots.Get(unit, func() map[uint64][]image.Root { return s.rootsIn(unit) })
+	return s.roots.Share(unit, func() map[uint64][]image.Root { return s.rootsIn(unit) })
 }
 
 func (s *tables) rootsIn(unit *symbols.Unit) map[uint64][]image.Root {

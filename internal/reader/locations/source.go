@@ -40,6 +40,10 @@ func (b *Build) sourceQuery(file string) target.SourceQuery {
 // Digest is empty for a file of a plain build that its host lacks, or has another version of.
 func (f Finder) Digest(file string) source.Digest {
 	found, ok := f.digests.Load(file)
+	if !ok {
+		defer f.digests.TakeTurn(file)() // the processes of one stack often share their files
+		found, ok = f.digests.Load(file)
+	}
 	if ok {
 		return found
 	}

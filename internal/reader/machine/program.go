@@ -36,7 +36,7 @@ func NewProgram(table *symbols.Table, file File) *Program {
 
 // Code returns a compiled function's instructions, or nil if they cannot all be decoded.
 func (p *Program) Code(fn *symbols.Func) Code {
-	return p.code.Get(fn, func() Code { return p.decode(fn) })
+	return p.code.Share(fn, func() Code { return p.decode(fn) })
 }
 
 func (p *Program) bytesOf(fn *symbols.Func) []byte {

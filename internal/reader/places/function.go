@@ -38,7 +38,7 @@ type lineKey struct {
 
 // Function returns nil if a compiled function cannot be decoded.
 func (b *Build) Function(compiled *symbols.Func) *Function {
-	return b.functions.Get(compiled, func() *Function {
+	return b.functions.Share(compiled, func() *Function {
 		code := b.Machine.Code(compiled)
 		if code == nil {
 			return nil
