@@ -3,9 +3,11 @@ package step
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
@@ -83,14 +85,29 @@ func listCalls(c *course, m *members.Member, found *hostapi.Followed) error {
 }
 
 // joinCallee takes a step into a call that has come in, and on to its handler if it may end there.
-// With the hit at which it has come in, if there is one, the reader gets the goroutine's stack unasked.
-func (r *Runner) joinCallee(ctx context.Context, c *course, to hostapi.Course, m *members.Member, chain token.Chain, at hostapi.Start) error {
+// The leg to the handler is planned only then, unless that has begun already.
+func (r *Runner) joinCallee(ctx context.Context, c *course, to hostapi.Course, m *members.Member, chain token.Chain, toHandler planner) error {
 	err := r.join(ctx, c, to, m, chain.Inbound, token.Goroutine{})
 	if err != nil || to.Kind == api.StepUntil || !to.MayEndIn(m.Group) {
 		return err
 	}
-	_, _, err = r.startLeg(ctx, c, m, hostapi.LegRequest{Move: hostapi.ToHandler, Start: at, Goroutines: chain.Goroutines[:1]}, false)
+	leg, err := toHandler()
+	if err == nil {
+		_, _, err = r.armLeg(c, m, leg.Leg, leg.Plan, false)
+	}
 	return err
+}
+
+// A planner asks a reader for a leg, once.
+type planner func() (hostapi.ReadyLeg, error)
+
+// planToHandler takes the hit at which a call has come in, if there is one, so that the reader gets the goroutine's stack unasked.
+func (r *Runner) planToHandler(ctx context.Context, m *members.Member, chain token.Chain, at hostapi.Start) planner {
+	return sync.OnceValues(func() (leg hostapi.ReadyLeg, err error) {
+		leg.Leg = rand.Text()
+		leg.Plan, err = r.ask(ctx, m, hostapi.LegRequest{Leg: leg.Leg, Move: hostapi.ToHandler, Start: at, Goroutines: chain.Goroutines[:1]})
+		return leg, err
+	})
 }
 
 // FollowCalls makes a step follow its request to the other ends of some calls, in a pause.
@@ -143,7 +160,7 @@ func (r *Runner) followDown(ctx context.Context, c *course, request hostapi.Foll
 	}
 	handlers, err := records.Handlers(request.Down)
 	for _, chain := range handlers {
-		err = cmp.Or(err, r.joinCallee(ctx, c, request.Course, m, chain, hostapi.Start{}))
+		err = cmp.Or(err, r.joinCallee(ctx, c, request.Course, m, chain, r.planToHandler(ctx, m, chain, hostapi.Start{})))
 	}
 	if len(handlers) > 0 {
 		err = cmp.Or(err, listCalls(c, m, found))
@@ -164,20 +181,28 @@ func (r *Runner) enter(p *parked.Thread) {
 	if err != nil || chain.Token.Caller.IsZero() {
 		return
 	}
-	to := r.report(p.Context(), hostapi.StepReport{Entered: chain.Token, In: m.Incarnation}).Course
-	c, err := r.open(to.StepID)
-	if err != nil {
-		return
+	// The process is frozen, and its leg planned, while the coordinator says whose step that is.
+	ruling := sync.OnceValue(func() hostapi.Course {
+		return r.report(p.Context(), hostapi.StepReport{Entered: chain.Token, In: m.Incarnation}).Course
+	})
+	go ruling()
+	err = r.leased(m, func(ctx context.Context, cancel context.CancelCauseFunc) error {
+		toHandler := r.planToHandler(ctx, m, chain, hostapi.Start{Hit: p.Seq})
+		go toHandler() //nolint:errcheck // joinCallee meets any error, if it needs the leg
+		c, err := r.open(ruling().StepID)
+		if err != nil {
+			return err
+		}
+		defer context.AfterFunc(c.ctx, func() { cancel(ErrOver) })()
+		err = r.config.Pauses.Extend(p.At(), hostapi.StepLimit, time.Now()) // the lease bounds its wait
+		if err != nil || !m.Traps.IsParked(p.Hit) {                         // the request's memory may be another's by now
+			return err
+		}
+		return r.joinCallee(ctx, c, ruling(), m, chain, toHandler)
+	})
+	if to := ruling(); to.Step != 0 {
+		r.failToFollow(to, m, err)
 	}
-	if err = r.config.Pauses.Extend(p.At(), hostapi.StepLimit, time.Now()); err == nil { // the lease bounds its wait
-		err = r.frozen(c, m, func(ctx context.Context) error {
-			if !m.Traps.IsParked(p.Hit) { // the request's memory may be another's by now
-				return nil
-			}
-			return r.joinCallee(ctx, c, to, m, chain, hostapi.Start{Hit: p.Seq})
-		})
-	}
-	r.failToFollow(to, m, err)
 }
 
 func (r *Runner) failToFollow(to hostapi.Course, m *members.Member, err error) {

@@ -238,6 +238,14 @@ func (r *Runner) Dispatch(p *parked.Thread) {
 
 // frozen calls work with a member frozen. Its context ends with the lease, or with the step.
 func (r *Runner) frozen(c *course, m *members.Member, work func(context.Context) error) error {
+	return r.leased(m, func(ctx context.Context, cancel context.CancelCauseFunc) error {
+		defer context.AfterFunc(c.ctx, func() { cancel(ErrOver) })()
+		return work(ctx)
+	})
+}
+
+// leased is frozen for work whose step is not known yet.
+func (r *Runner) leased(m *members.Member, work func(context.Context, context.CancelCauseFunc) error) error {
 	lease, err := r.config.Pauses.Lease(m.PID, time.Now())
 	if err != nil {
 		return err
@@ -245,8 +253,7 @@ func (r *Runner) frozen(c *course, m *members.Member, work func(context.Context)
 	defer r.config.Pauses.Return(lease)
 	ctx, cancel := context.WithCancelCause(r.config.Pauses.Frozen(lease))
 	defer cancel(nil)
-	defer context.AfterFunc(c.ctx, func() { cancel(ErrOver) })()
-	return work(ctx)
+	return work(ctx, cancel)
 }
 
 // ask asks a reader about a member, which is frozen for as long as ctx lasts.

@@ -86,6 +86,9 @@ func (c Scene) readStack(ctx context.Context, start hostapi.Start, detail api.De
 	_, isKnown := c.knownCaller(first.Caller)
 	if c.Kept == nil && !isKnown {
 		scout.climb(hostapi.Origin{Caller: first.Caller, Above: first.Above})
+		if c.copies == nil && !first.Above.IsZero() {
+			c.listWaiters(ctx, scout)
+		}
 	}
 	var failure atomic.Pointer[error] // of a caller that is on the stack
 	frames := stitch.Stack(ctx, first, func(_ context.Context, link token.Link) (api.Segment, error) {

@@ -50,6 +50,12 @@ func (s *Stop) ProvenAbove(link token.Link) token.Link {
 	return segment.Caller
 }
 
+// HasCaller reports whether the stop's stack, as it has been read since its last change, goes on at a link.
+func (s *Stop) HasCaller(link token.Link) bool {
+	_, isRead := s.callers.Load().Load(link)
+	return isRead
+}
+
 // KeepCallersOf takes over those of the stop from which a step led here with no other process running.
 func (s *Stop) KeepCallersOf(earlier *Stop) {
 	kept := s.callers.Load()

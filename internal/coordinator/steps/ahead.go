@@ -17,20 +17,36 @@ import (
 	"lull.example/lull/internal/readerapi"
 )
 
-// prepareNext starts on what a user will want after a step. If that ran its process alone, the callers are as they were.
-func (c *Service) prepareNext(s *floor.Step) {
+// endOf returns the hit at which a step has arrived, if that is on show. Otherwise it is nil.
+func (c *Service) endOf(s *floor.Step) *floor.Hit {
 	end, _ := c.Floor.Hits()
-	if end == nil || end.Kind != api.HitStep {
+	if end == nil || end.Kind != api.HitStep || end.Reading.(*stacks.Stop).Step != s.Step { // another of the user's clients may have stepped since
+		return nil
+	}
+	return end
+}
+
+// readEnd begins to read the stack at a step's end. If the step ran its process alone, the callers are as they were.
+func (c *Service) readEnd(s *floor.Step) {
+	end := c.endOf(s)
+	if end == nil {
 		return
 	}
 	stop := end.Reading.(*stacks.Stop)
-	if stop.Step != s.Step { // another of the user's clients has stepped since
-		return
-	}
 	if end.RanAlone {
 		stop.KeepCallersOf(s.From.Reading.(*stacks.Stop))
 	}
+	go c.Stacks.ReadStepEnd(stop)
+}
+
+// prepareNext plans the steps that may follow one, once its stack has been read.
+func (c *Service) prepareNext(s *floor.Step) {
+	end := c.endOf(s)
+	if end == nil {
+		return
+	}
 	go func() {
+		stop := end.Reading.(*stacks.Stop)
 		c.Stacks.ReadStepEnd(stop)
 		c.PlanAhead(stop, api.StepOver, s.Kind)
 	}()

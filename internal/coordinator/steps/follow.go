@@ -59,38 +59,62 @@ func (c *Service) courseOf(ctx context.Context, request api.StepRequest) (hostap
 	return course, err
 }
 
-// follow has a stopped request marked wherever it already is: in its callers, and in the callees of its calls in flight.
-func (c *Service) follow(s *floor.Step, from hostapi.Followed) {
-	ask := func(process hosts.Resident, request hostapi.FollowRequest) hostapi.Followed {
-		request.Course = s.Course
-		found, link, err := askAcrossRestart(c.Hosts, s, hostapi.FollowCalls, process, request)
+// A following has a stopped request marked wherever it already is. It is for one goroutine.
+type following struct {
+	*Service
+	step    *floor.Step
+	callers map[token.Link]func() hostapi.Followed
+}
+
+// send asks a host at once. Nothing comes of its answer, or of its failure, until that is awaited.
+func (f *following) send(process hosts.Resident, request hostapi.FollowRequest) (await func() hostapi.Followed) {
+	s := f.step
+	request.Course = s.Course
+	var found hostapi.Followed
+	var link *hosts.Link
+	var err error
+	var asking sync.WaitGroup
+	asking.Go(func() { found, link, err = askAcrossRestart(f.Hosts, s, hostapi.FollowCalls, process, request) })
+	return sync.OnceValue(func() hostapi.Followed {
+		asking.Wait()
 		if err != nil && rpc.CodeOf(err) != rpc.NotFound { // the request cannot go on in a process that is gone, but may in any other
-			c.Floor.Tell(floor.FailStep{Step: s.Step, Why: "it cannot follow its request: " + err.Error(), Stop: true})
+			f.Floor.Tell(floor.FailStep{Step: s.Step, Why: "it cannot follow its request: " + err.Error(), Stop: true})
 		}
 		for _, incarnation := range found.Processes {
 			s.Marking.Store(incarnation, true)
-			c.depend(s, link)
+			f.depend(s, link)
 		}
 		return found
+	})
+}
+
+// askCallers asks a caller, and with it all above it that the stop's stack has proven.
+func (f *following) askCallers(first token.Link) {
+	for up := first; !up.IsZero() && f.callers[up] == nil; up = f.step.From.Reading.(*stacks.Stop).ProvenAbove(up) {
+		f.callers[up] = f.send(f.Hosts.Find(uint64(up.Incarnation)), hostapi.FollowRequest{Up: up})
+	}
+}
+
+// beginFollowing saves a remote step a round trip, if both its plan and its stop's stack name its caller. The leg may be nil.
+func (c *Service) beginFollowing(s *floor.Step, leg *hostapi.ReadyLeg) *following {
+	f := &following{c, s, map[token.Link]func() hostapi.Followed{}}
+	if s.Kind == api.StepRemote && leg != nil && s.From.Reading.(*stacks.Stop).HasCaller(leg.Plan.Link) {
+		f.askCallers(leg.Plan.Link)
+	}
+	return f
+}
+
+// follow marks the request in its callers, and in the callees of its calls in flight.
+func (f *following) follow(from hostapi.Followed) {
+	ask := func(process hosts.Resident, request hostapi.FollowRequest) hostapi.Followed {
+		return f.send(process, request)()
 	}
 	calls, seen := from.Calls, map[token.Link]bool{}
-	callers := map[token.Link]func() hostapi.Followed{}
-	followUp := func(up token.Link) func() hostapi.Followed {
-		if callers[up] == nil {
-			callers[up] = sync.OnceValue(func() hostapi.Followed {
-				return ask(c.Hosts.Find(uint64(up.Incarnation)), hostapi.FollowRequest{Up: up})
-			})
-		}
-		return callers[up]
-	}
-	// The callers that the stop's stack has proven are all asked at once.
-	for up := from.Above; !up.IsZero() && callers[up] == nil; up = s.From.Reading.(*stacks.Stop).ProvenAbove(up) {
-		go followUp(up)()
-	}
-	for up, callee := from.Above, s.From.At.Incarnation; !up.IsZero() && !seen[up]; {
-		found := followUp(up)()
+	for up, callee := from.Above, f.step.From.At.Incarnation; !up.IsZero() && !seen[up]; {
+		f.askCallers(up)
+		found := f.callers[up]()
 		if found.Shared {
-			ask(c.Hosts.Find(callee), hostapi.FollowRequest{Shared: up})
+			ask(f.Hosts.Find(callee), hostapi.FollowRequest{Shared: up})
 		}
 		seen[up], callee = true, uint64(up.Incarnation)
 		up, calls = found.Above, append(calls, found.Calls...)
@@ -107,7 +131,7 @@ func (c *Service) follow(s *floor.Step, from hostapi.Followed) {
 		}
 		var all []hosts.Resident
 		links := map[*hosts.Link]bool{}
-		for _, process := range c.Hosts.Residents(func(p api.Process) bool { return !p.NotGo }) {
+		for _, process := range f.Hosts.Residents(func(p api.Process) bool { return !p.NotGo }) {
 			if !links[process.Link] {
 				links[process.Link], all = true, append(all, process)
 			}

@@ -67,6 +67,7 @@ func (c *Service) Step(ctx context.Context, request api.StepRequest) (api.FleetS
 	passedOver := sync.OnceValue(func() string { return c.passedOver(ctx, begun.Step) })
 	if ended.Failure == "" {
 		go passedOver() // while the hosts stop
+		c.readEnd(begun.Step)
 	}
 	switch {
 	case ended.Refusal != nil:
@@ -97,7 +98,9 @@ func (c *Service) Run(s *floor.Step) {
 	c.Stacks.Fresh.Await(s.Ctx)
 	process := c.Hosts.Find(s.From.At.Incarnation)
 	s.Marking.Store(process.Incarnation, true)
-	reply, link, err := askAcrossRestart(c.Hosts, s, hostapi.BeginStep, process, c.beginning(s))
+	begin := c.beginning(s)
+	following := c.beginFollowing(s, begin.Ready)
+	reply, link, err := askAcrossRestart(c.Hosts, s, hostapi.BeginStep, process, begin)
 	c.depend(s, link)
 	switch {
 	case rpc.CodeOf(err) == rpc.Unavailable, err != nil && link != process.Link: // the thread may have moved all the same
@@ -109,7 +112,7 @@ func (c *Service) Run(s *floor.Step) {
 		if !s.IsRecorded() {
 			warning.Go(func() { c.warnOfStep(s, warningPatience) })
 		}
-		c.follow(s, reply.Followed)
+		following.follow(reply.Followed)
 		warning.Wait()
 		c.Stacks.Fresh.Await(s.Ctx)
 		c.Stacks.ForgetQueuedStacks()
