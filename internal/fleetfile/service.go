@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +13,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"lull.example/lull/internal/agent/probe"
+	"lull.example/lull/internal/base/lazy"
 )
 
 const maxName = 56 // leaves room for a replica's number
@@ -167,11 +167,11 @@ func (p *parser) commandLine(node *yaml.Node) ([]string, error) {
 
 // keepBackslashes doubles those that a shell would keep and shlex would drop: in double quotes, before an ordinary character.
 func keepBackslashes(line string) string {
-	return quoting.ReplaceAllStringFunc(line, func(part string) string {
+	return quoting().ReplaceAllStringFunc(line, func(part string) string {
 		if part[0] != '"' {
 			return part
 		}
-		return escape.ReplaceAllStringFunc(part, func(pair string) string {
+		return escape().ReplaceAllStringFunc(part, func(pair string) string {
 			if pair == `\"` || pair == `\\` {
 				return pair
 			}
@@ -181,8 +181,8 @@ func keepBackslashes(line string) string {
 }
 
 var (
-	escape  = regexp.MustCompile(`\\.`)
-	quoting = regexp.MustCompile(`\\.|'[^']*'|"(?:\\.|[^"\\])*"`)
+	escape  = lazy.Regexp(`\\.`)
+	quoting = lazy.Regexp(`\\.|'[^']*'|"(?:\\.|[^"\\])*"`)
 )
 
 func (p *parser) probes(node *yaml.Node) ([]string, error) {

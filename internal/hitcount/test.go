@@ -9,8 +9,9 @@ package hitcount
 
 import (
 	"fmt"
-	"regexp"
 	"strconv"
+
+	"lull.example/lull/internal/base/lazy"
 )
 
 // forever is a number that no count reaches.
@@ -23,7 +24,7 @@ type Test struct {
 	times                    int
 }
 
-var syntax = regexp.MustCompile(`^\s*(==|!=|<=|>=|<|>|%|=)?\s*([0-9]{1,18})\s*$`)
+var syntax = lazy.Regexp(`^\s*(==|!=|<=|>=|<|>|%|=)?\s*([0-9]{1,18})\s*$`)
 
 // Parse reads a test of a count that starts at 1; "" is always met.
 func Parse(text string, times int) (Test, error) {
@@ -40,7 +41,7 @@ func parse(text string) (Test, error) {
 	if text == "" {
 		return t, nil
 	}
-	match := syntax.FindStringSubmatch(text)
+	match := syntax().FindStringSubmatch(text)
 	if match == nil {
 		return t, fmt.Errorf("%q is not a hit count; write a number, perhaps after ==, !=, <, <=, >, >= or %%", text)
 	}

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lull.example/lull/internal/base/goparse"
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/weave/keep"
 )
 
@@ -132,7 +132,7 @@ func (c *ownCompile) edit() (edited bool, mistake error) {
 }
 
 // diagnostic matches a complaint about the source, which every run of the compiler would repeat.
-var diagnostic = regexp.MustCompile(`^\S.*\.go:\d+(:\d+)?: `)
+var diagnostic = lazy.Regexp(`^\S.*\.go:\d+(:\d+)?: `)
 
 func (c *ownCompile) compileEdited() error {
 	command, err := c.write()
@@ -151,7 +151,7 @@ func (c *ownCompile) compileEdited() error {
 		return errors.Join(err, borrowed.takeBack(outputs(command)[0]))
 	}
 	// The go command caches a package that compiles, so a failure that may not come again must fail the build.
-	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || !exit.Exited() || !diagnostic.Match(out) {
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || !exit.Exited() || !diagnostic().Match(out) {
 		return fmt.Errorf("%w: %w\n%s", errKilled, err, out)
 	}
 	if err := c.compileUnedited(); err != nil {

@@ -4,14 +4,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
+
+	"lull.example/lull/internal/base/lazy"
 )
 
-var word = regexp.MustCompile(`'([^']*)'|"([^"]*)"|(\S+)`)
+var word = lazy.Regexp(`'([^']*)'|"([^"]*)"|(\S+)`)
 
 // words splits text as the go command splits GOFLAGS and -toolexec.
 func words(text string) (list []string) {
-	for _, match := range word.FindAllStringSubmatch(text, -1) {
+	for _, match := range word().FindAllStringSubmatch(text, -1) {
 		list = append(list, match[1]+match[2]+match[3])
 	}
 	return list
@@ -38,16 +39,16 @@ func workFolder(command []string) string {
 }
 
 var (
-	stripFlag = regexp.MustCompile(`^--?[sw](=(1|t|T|true|TRUE|True))?$`)
+	stripFlag = lazy.Regexp(`^--?[sw](=(1|t|T|true|TRUE|True))?$`)
 	// takesFlags matches the linker's flags whose value is free text, and so may look like a flag.
-	takesFlags = regexp.MustCompile(`^--?(extldflags|buildid|installsuffix)$`)
+	takesFlags = lazy.Regexp(`^--?(extldflags|buildid|installsuffix)$`)
 )
 
 // link keeps the symbols that -ldflags would strip, since a program takes no breakpoints without them.
 func link(args []string) error {
 	var kept []string
 	for i, arg := range args {
-		if !stripFlag.MatchString(arg) || i > 0 && takesFlags.MatchString(args[i-1]) {
+		if !stripFlag().MatchString(arg) || i > 0 && takesFlags().MatchString(args[i-1]) {
 			kept = append(kept, arg)
 		}
 	}

@@ -9,17 +9,17 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/hostapi"
 )
 
-var validName = regexp.MustCompile(`^[0-9a-f]{1,64}-[a-z]{1,16}-[0-9a-f]{1,64}$`)
+var validName = lazy.Regexp(`^[0-9a-f]{1,64}-[a-z]{1,16}-[0-9a-f]{1,64}$`)
 
 // A Folder is safe for concurrent use.
 type Folder struct {
@@ -35,7 +35,7 @@ func Open(dir string) *Folder {
 	f := &Folder{dir: dir, names: map[string]bool{}}
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
-		if validName.MatchString(entry.Name()) {
+		if validName().MatchString(entry.Name()) {
 			f.names[entry.Name()] = true
 		}
 	}
@@ -50,7 +50,7 @@ func (f *Folder) Names() []string {
 }
 
 func (f *Folder) path(part hostapi.BackupPart) (string, error) {
-	if !validName.MatchString(part.Name) {
+	if !validName().MatchString(part.Name) {
 		return "", rpc.Errorf(rpc.Invalid, "%.80q cannot be a backup's name", part.Name)
 	}
 	return filepath.Join(f.dir, part.Name), nil

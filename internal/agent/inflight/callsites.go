@@ -5,18 +5,17 @@ package inflight
 
 import (
 	"context"
-	"regexp"
-	"sync"
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/reader/symbols"
 )
 
 // wrapper matches the name of a function that the compiler has made for a go or a defer statement.
-var wrapper = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\.(go|defer)wrap\d+$`) })
+var wrapper = lazy.Regexp(`\.(go|defer)wrap\d+$`)
 
 // CallSites leaves out the calls that Go's own tracebacks do.
 func (l Lister) CallSites(_ context.Context, request hostapi.CallSitesRequest) ([][]api.Frame, error) {

@@ -5,10 +5,10 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"regexp"
 	"strings"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/hostapi"
@@ -95,10 +95,10 @@ func (c *Tickets) WhoAmI(ctx context.Context, _ api.None) (api.User, error) {
 	return CallerOf(ctx).User, nil
 }
 
-var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
+var validName = lazy.Regexp(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
 
 func CheckName(kind, name string) error {
-	if len(name) > 64 || !validName.MatchString(name) {
+	if len(name) > 64 || !validName().MatchString(name) {
 		return rpc.Errorf(rpc.Invalid, "%.80q cannot be a %s's name: use up to 64 letters, digits and . _ @ -", name, kind)
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/token"
 )
@@ -45,7 +45,7 @@ type ByteSize int
 // mostBytes has 18 digits, so Set takes whatever String gives.
 const mostBytes = 1 << 59
 
-var sizePattern = regexp.MustCompile(`^(?i)([0-9]{1,18}) ?(?:([KMG])(?:i?B)?|B)?$`)
+var sizePattern = lazy.Regexp(`^(?i)([0-9]{1,18}) ?(?:([KMG])(?:i?B)?|B)?$`)
 
 func (s *ByteSize) String() string { return strconv.Itoa(int(*s)) }
 
@@ -54,7 +54,7 @@ func (*ByteSize) Type() string { return "size" }
 
 // Set implements pflag.Value.
 func (s *ByteSize) Set(text string) error {
-	match := sizePattern.FindStringSubmatch(text)
+	match := sizePattern().FindStringSubmatch(text)
 	if match == nil {
 		return errors.New("write a size such as 256KB or 2MB")
 	}

@@ -3,9 +3,9 @@ package dap
 import (
 	"net/url"
 	"path/filepath"
-	"regexp"
 	"strings"
 
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/front/client"
 )
 
@@ -18,7 +18,7 @@ const (
 )
 
 // windowsDrive matches the start of a file URI's path on Windows. The editor may run on another system than the adapter.
-var windowsDrive = regexp.MustCompile(`^/[A-Za-z]:/`)
+var windowsDrive = lazy.Regexp(`^/[A-Za-z]:/`)
 
 // parse returns the path that an editor's name stands for. Anything but a file URI stays as it is.
 func (f pathFormat) parse(name string) string {
@@ -28,7 +28,7 @@ func (f pathFormat) parse(name string) string {
 		return name
 	case uri.Host != "" && uri.Host != "localhost": // a network share
 		return "//" + uri.Host + uri.Path
-	case windowsDrive.MatchString(uri.Path):
+	case windowsDrive().MatchString(uri.Path):
 		return uri.Path[1:]
 	}
 	return uri.Path
@@ -43,7 +43,7 @@ func (f pathFormat) format(path string) string {
 	switch {
 	case strings.HasPrefix(uri.Path, "//"):
 		uri.Host, uri.Path, _ = strings.Cut(uri.Path[2:], "/")
-	case windowsDrive.MatchString("/" + uri.Path):
+	case windowsDrive().MatchString("/" + uri.Path):
 		uri.Path = "/" + uri.Path
 	case !strings.HasPrefix(uri.Path, "/"):
 		absolute, _ := filepath.Abs(path) // it fails only if the working folder is gone, and the file with it

@@ -1,13 +1,13 @@
 package dap
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 
 	protocol "github.com/google/go-dap"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/front/client"
 )
 
@@ -18,11 +18,11 @@ type paths struct {
 }
 
 // neovimBuffer matches nvim-dap's name for a file that it has fetched. It sends that in place of the source reference.
-var neovimBuffer = regexp.MustCompile(`^dap-src://\d+/(\d+)/`)
+var neovimBuffer = lazy.Regexp(`^dap-src://\d+/(\d+)/`)
 
 // fileOf returns the build's name for an editor's source, and its reference if it was fetched from a host.
 func (p *paths) fileOf(source protocol.Source) (file string, reference int) {
-	if match := neovimBuffer.FindStringSubmatch(source.Path); match != nil {
+	if match := neovimBuffer().FindStringSubmatch(source.Path); match != nil {
 		source.SourceReference, _ = strconv.Atoi(match[1]) // one that is too large is unknown
 	}
 	if remote, ok := p.remote(source.SourceReference); ok {

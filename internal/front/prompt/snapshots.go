@@ -5,19 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/front/client"
 )
 
 // takesNow matches the arguments of a snapshot with no breakpoint.
-var takesNow = regexp.MustCompile(`^--?(request|group)\b`)
+var takesNow = lazy.Regexp(`^--?(request|group)\b`)
 
 func (p *prompt) snapshot(ctx context.Context, args string) error {
-	if !takesNow.MatchString(args) {
+	if !takesNow().MatchString(args) {
 		return p.setBreakpoint(ctx, args, api.BreakpointSpec{Snapshot: true})
 	}
 	var request api.TakeRequest

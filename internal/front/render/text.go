@@ -3,7 +3,6 @@ package render
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/lazy"
 )
 
 // Escape replaces whatever could steer a terminal with Go escapes: control
@@ -43,13 +43,13 @@ func Function(name string) string {
 		path = name[:end]
 	}
 	slash := strings.LastIndexByte(path, '/')
-	if slash >= 0 && majorVersion.MatchString(path[slash+1:]) { // which alone would say nothing
+	if slash >= 0 && majorVersion().MatchString(path[slash+1:]) { // which alone would say nothing
 		slash = strings.LastIndexByte(path[:slash], '/')
 	}
 	return name[slash+1:]
 }
 
-var majorVersion = regexp.MustCompile(`^v\d+\.`)
+var majorVersion = lazy.Regexp(`^v\d+\.`)
 
 // FrameName names a frame's function by its package's name.
 func FrameName(f api.Frame) string { return cmp.Or(f.Name, Function(f.Function)) }

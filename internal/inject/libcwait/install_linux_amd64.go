@@ -8,13 +8,13 @@ import (
 	"fmt"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/callsite"
@@ -27,7 +27,7 @@ import (
 
 // libraryName matches the files of glibc that make system calls. Before 2.34,
 // threads and timers had libraries of their own.
-var libraryName = regexp.MustCompile(`^(libc|libpthread|librt)(\.so\.\d+|-[\d.]+\.so)$`)
+var libraryName = lazy.Regexp(`^(libc|libpthread|librt)(\.so\.\d+|-[\d.]+\.so)$`)
 
 const wordSize, pageSize = 8, 4096
 
@@ -213,7 +213,7 @@ func (in *Installer) runLoader(t *tracee.Tracee, loader placed) (libraries []pla
 	}
 	mappings, err := t.Mappings()
 	for _, m := range mappings {
-		if m.Offset != 0 || !libraryName.MatchString(path.Base(m.Path)) {
+		if m.Offset != 0 || !libraryName().MatchString(path.Base(m.Path)) {
 			continue
 		}
 		library, err := in.place(m, libraryOpener(t, m))

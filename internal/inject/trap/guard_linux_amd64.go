@@ -8,13 +8,13 @@ import (
 	"io"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/goruntime"
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/tracee"
@@ -150,9 +150,9 @@ func loadWord(code []byte, register byte, word uint64) []byte {
 }
 
 var (
-	libraryName = regexp.MustCompile(`^((libc|libpthread)(\.so\.\d+|-[\d.]+\.so)|ld-musl-.*|libc\.so)$`)
+	libraryName = lazy.Regexp(`^((libc|libpthread)(\.so\.\d+|-[\d.]+\.so)|ld-musl-.*|libc\.so)$`)
 	// otherLibcName matches the rest of the C library, which calls no Go.
-	otherLibcName = regexp.MustCompile(`^(ld-|librt[.-])`)
+	otherLibcName = lazy.Regexp(`^(ld-|librt[.-])`)
 	libraries     memo.Cache[[]guarded]
 	libraryCalls  memo.Cache[ownCalls]
 )
@@ -176,8 +176,8 @@ func (p *Process) GuardLibraries(t *tracee.Tracee) error {
 }
 
 func (p *Process) guardLibrary(t *tracee.Tracee, m tracee.Mapping) error {
-	isLibc := libraryName.MatchString(path.Base(m.Path))
-	if !isLibc && otherLibcName.MatchString(path.Base(m.Path)) {
+	isLibc := libraryName().MatchString(path.Base(m.Path))
+	if !isLibc && otherLibcName().MatchString(path.Base(m.Path)) {
 		return nil
 	}
 	file, err := os.Open(proc.Path(p.pid, "root") + m.Path)

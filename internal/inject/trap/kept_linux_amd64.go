@@ -33,7 +33,7 @@ func (p *Process) keepPatches(t *tracee.Tracee) error {
 	kept := []span{{p.header.text, p.header.text + p.header.textBytes}}
 	for _, m := range mappings {
 		injected := m.Perms == ""
-		if injected || strings.Contains(m.Perms, "x") && (m.Path == "" || m.Path == "[vdso]" || libraryName.MatchString(path.Base(m.Path))) {
+		if injected || strings.Contains(m.Perms, "x") && (m.Path == "" || m.Path == "[vdso]" || libraryName().MatchString(path.Base(m.Path))) {
 			kept = append(kept, span{m.Start, m.End})
 		}
 	}

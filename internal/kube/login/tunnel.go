@@ -12,9 +12,9 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
-	"regexp"
 	"strings"
 
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/home"
 )
 
@@ -23,13 +23,13 @@ const TunnelCommand = "kubernetes-tunnel"
 
 var (
 	// coordinatorAddress is POD.SERVICE.NAMESPACE.svc.DOMAIN:PORT, as the chart names a coordinator.
-	coordinatorAddress = regexp.MustCompile(`^([a-z0-9][a-z0-9-]*)\.lull\.([a-z0-9][a-z0-9-]*)\.svc\.[^:]+:(\d+)$`)
-	forwardingLine     = regexp.MustCompile(`^Forwarding from (127\.0\.0\.1:\d+)`)
+	coordinatorAddress = lazy.Regexp(`^([a-z0-9][a-z0-9-]*)\.lull\.([a-z0-9][a-z0-9-]*)\.svc\.[^:]+:(\d+)$`)
+	forwardingLine     = lazy.Regexp(`^Forwarding from (127\.0\.0\.1:\d+)`)
 )
 
 // HomeTunnel is an rpc.Tunnel through the cluster that the home last logged in to, if it did.
 func HomeTunnel(ctx context.Context, address string) (net.Conn, error) {
-	if !coordinatorAddress.MatchString(address) {
+	if !coordinatorAddress().MatchString(address) {
 		return nil, nil
 	}
 	h, err := home.Find()
@@ -49,7 +49,7 @@ func HomeTunnel(ctx context.Context, address string) (net.Conn, error) {
 
 // Tunnel is an rpc.Tunnel to the cluster's coordinators. Each connection has a port-forward of its own, which ends with it.
 func (c *Cluster) Tunnel(ctx context.Context, address string) (net.Conn, error) {
-	parts := coordinatorAddress.FindStringSubmatch(address)
+	parts := coordinatorAddress().FindStringSubmatch(address)
 	if parts == nil {
 		return nil, nil
 	}
@@ -71,7 +71,7 @@ func (c *Cluster) Tunnel(ctx context.Context, address string) (net.Conn, error) 
 	}
 	defer context.AfterFunc(ctx, func() { _ = lifeline.Close() })()
 	line, _ := bufio.NewReader(out).ReadString('\n') // with none, kubectl has said why
-	local := forwardingLine.FindStringSubmatch(line)
+	local := forwardingLine().FindStringSubmatch(line)
 	if local == nil {
 		_ = lifeline.Close()
 		_ = forward.Wait()

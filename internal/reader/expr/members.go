@@ -207,7 +207,7 @@ func (c *checker) packageOfFields(typ types.Type, depth int) string {
 	}
 	d, isDefined := definitionOf(typ)
 	if !isDefined { // the linker's name for a literal has the package of each such field
-		if found := fieldPrefix.FindStringSubmatch(c.Program.linkerName(typ)); found != nil {
+		if found := fieldPrefix().FindStringSubmatch(c.Program.linkerName(typ)); found != nil {
 			return Unescape(found[2])
 		}
 		return c.Package

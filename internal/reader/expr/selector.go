@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"go/ast"
 	"go/types"
-	"regexp"
 	"strconv"
 	"strings"
 
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/base/suggest"
 )
 
@@ -16,7 +16,7 @@ func (c *checker) selector(e *ast.SelectorExpr) (*node, error) {
 	if found, isPackage, err := c.qualified(e, ""); isPackage {
 		return c.valueOf(e, found, err)
 	}
-	if isResultName(e.Sel.Name) {
+	if resultName().MatchString(e.Sel.Name) {
 		defer func(whole ast.Expr) { c.whole = whole }(c.whole)
 		c.whole = ast.Unparen(e.X)
 	}
@@ -34,8 +34,8 @@ func (c *checker) selector(e *ast.SelectorExpr) (*node, error) {
 	return c.field(x, e.Sel.Name)
 }
 
-// isResultName matches r0, r1 and so on, which select one of a call's several results.
-var isResultName = regexp.MustCompile(`^r[0-9]{1,4}$`).MatchString
+// resultName().MatchString matches r0, r1 and so on, which select one of a call's several results.
+var resultName = lazy.Regexp(`^r[0-9]{1,4}$`)
 
 // base checks the left side of a selector, which is not a package.
 func (c *checker) base(e *ast.SelectorExpr) (*node, error) {

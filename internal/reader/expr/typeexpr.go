@@ -7,10 +7,11 @@ import (
 	"go/constant"
 	"go/token"
 	"go/types"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"lull.example/lull/internal/base/lazy"
 )
 
 // errNotType says that an expression does not have the form of a type, or names something else.
@@ -161,11 +162,11 @@ func (p *Program) array(element types.Type, length int64) (types.Type, error) {
 	return typ, nil
 }
 
-var typePrefix = regexp.MustCompile(`^(\*|\[(\d*)\])`)
+var typePrefix = lazy.Regexp(`^(\*|\[(\d*)\])`)
 
 // quotedType finds a type by the linker's name for it, or by the name that TypeName gives it.
 func (p *Program) quotedType(name string) (types.Type, error) {
-	escaped := qualified.ReplaceAllStringFunc(name, func(word string) string {
+	escaped := qualified().ReplaceAllStringFunc(name, func(word string) string {
 		dot := strings.LastIndex(word, ".")
 		return Symbol(word[:dot], word[dot+1:])
 	})
@@ -174,7 +175,7 @@ func (p *Program) quotedType(name string) (types.Type, error) {
 			return p.TypeOf(entry), nil
 		}
 	}
-	prefix := typePrefix.FindStringSubmatch(name)
+	prefix := typePrefix().FindStringSubmatch(name)
 	if prefix == nil {
 		if basic, ok := types.Universe.Lookup(name).(*types.TypeName); ok && is[*types.Basic](basic.Type()) {
 			return basic.Type(), nil

@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"go/token"
 	"go/types"
-	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+
+	"lull.example/lull/internal/base/lazy"
 )
 
 // TypeName spells a type with whole import paths, as in *net/http.Request.
@@ -21,7 +22,7 @@ func (p *Program) ShortName(typ types.Type) string {
 	if !strings.ContainsAny(name, "/%") {
 		return readable(name)
 	}
-	return readable(qualified.ReplaceAllStringFunc(name, func(word string) string {
+	return readable(qualified().ReplaceAllStringFunc(name, func(word string) string {
 		dot := strings.LastIndex(word, ".")
 		return p.nameOfPackage(Unescape(word[:dot]), word) + word[dot:]
 	}))
@@ -57,9 +58,9 @@ func (p *Program) linkerName(typ types.Type) string {
 }
 
 var (
-	escapedByte = regexp.MustCompile(`%[0-9a-f]{2}`)
-	localNumber = regexp.MustCompile(`·\d+`)
-	fieldPrefix = regexp.MustCompile(`(struct \{ |; |interface \{ )([\w./%~+-]+)\.([\pL_][\pL\d_]*(?: [^;}]|\())`)
+	escapedByte = lazy.Regexp(`%[0-9a-f]{2}`)
+	localNumber = lazy.Regexp(`·\d+`)
+	fieldPrefix = lazy.Regexp(`(struct \{ |; |interface \{ )([\w./%~+-]+)\.([\pL_][\pL\d_]*(?: [^;}]|\())`)
 )
 
 // readable undoes what the linker does to names.
@@ -67,16 +68,16 @@ func readable(name string) string {
 	if !strings.ContainsAny(name, "%·{") {
 		return name
 	}
-	name = fieldPrefix.ReplaceAllString(localNumber.ReplaceAllString(name, ""), "$1$3")
+	name = fieldPrefix().ReplaceAllString(localNumber().ReplaceAllString(name, ""), "$1$3")
 	return Unescape(name)
 }
 
 // qualified matches a name with its package's path, in which the linker has escaped all that go.dev/ref/mod does not allow.
-var qualified = regexp.MustCompile(`[\w%][\w./%~+-]*\.[\pL_][\pL\d_]*`)
+var qualified = lazy.Regexp(`[\w%][\w./%~+-]*\.[\pL_][\pL\d_]*`)
 
 // Unescape turns the linker's form of a path into the one that is imported.
 func Unescape(name string) string {
-	return escapedByte.ReplaceAllStringFunc(name, func(code string) string {
+	return escapedByte().ReplaceAllStringFunc(name, func(code string) string {
 		b, _ := strconv.ParseUint(code[1:], 16, 8)
 		return string([]byte{byte(b)})
 	})

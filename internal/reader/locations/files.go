@@ -3,10 +3,10 @@ package locations
 import (
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/reader/places"
@@ -69,15 +69,15 @@ func (b *Build) fixedPart(file string) string {
 
 func hasPathSuffix(file, suffix string) bool { return strings.HasSuffix("/"+file, "/"+suffix) }
 
-var moduleVersion = regexp.MustCompile(`@v[^/]*`)
+var moduleVersion = lazy.Regexp(`@v[^/]*`)
 
 // WithoutVersion takes a dependency's version out of the path of one of its files.
-func WithoutVersion(file string) string { return moduleVersion.ReplaceAllString(file, "") }
+func WithoutVersion(file string) string { return moduleVersion().ReplaceAllString(file, "") }
 
 // bareName leaves out what differs between versions of a file: a dependency's version, and the module cache's spelling.
 func (b *Build) bareName(file string) string {
 	name := WithoutVersion(b.importName(file))
-	return escapedCapital.ReplaceAllStringFunc(name, func(escaped string) string { return strings.ToUpper(escaped[1:]) })
+	return escapedCapital().ReplaceAllStringFunc(name, func(escaped string) string { return strings.ToUpper(escaped[1:]) })
 }
 
 // lastingName is a file's name in every build that has it.
@@ -88,7 +88,7 @@ func (b *Build) lastingName(file string) string {
 	return b.bareName(file)
 }
 
-var escapedCapital = regexp.MustCompile(`![a-z]`)
+var escapedCapital = lazy.Regexp(`![a-z]`)
 
 func cleanPath(name string) string { return path.Clean(strings.ReplaceAll(name, `\`, "/")) }
 

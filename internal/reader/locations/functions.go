@@ -3,16 +3,16 @@ package locations
 import (
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/reader/source"
 	"lull.example/lull/internal/reader/symbols"
 )
 
-var initFunction = regexp.MustCompile(`\.init\.\d+$`)
+var initFunction = lazy.Regexp(`\.init\.\d+$`)
 
 // plainName spells a method the same whether or not its receiver is a pointer.
 var plainName = strings.NewReplacer("(*", "", ")", "")
@@ -32,7 +32,7 @@ func (b *Build) findFunctions(name string) ([]string, error) {
 			if strings.HasSuffix(written, ".init") && symbols.ReceiverName(written) == "" {
 				continue // the compiler's own, which sets the package's variables
 			}
-			written = initFunction.ReplaceAllString(written, ".init")
+			written = initFunction().ReplaceAllString(written, ".init")
 		}
 		if b.isSpelt(written, name) && !slices.Contains(matches[written], fn.Name) {
 			matches[written] = append(matches[written], fn.Name)

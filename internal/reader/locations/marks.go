@@ -2,15 +2,15 @@ package locations
 
 import (
 	"path"
-	"regexp"
 	"slices"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/reader/symbols"
 )
 
 // unwritten matches the functions that the compiler makes, which begin on no line with "func".
-var unwritten = regexp.MustCompile(`\.init$|\.map\.init\.\d+$|wrap\d+$|-range\d+|-fm$|^type:|\._C|_cgo`)
+var unwritten = lazy.Regexp(`\.init$|\.map\.init\.\d+$|wrap\d+$|-range\d+|-fm$|^type:|\._C|_cgo`)
 
 // SumOf returns the api.SourceSum of a file as it was built. It is empty in a plain build.
 func (b *Build) SumOf(file string) string {
@@ -31,7 +31,7 @@ func (b *Build) marksOf(file string) (marks api.SourceMarks) {
 		}
 		if slices.ContainsFunc(rows, func(r symbols.Row) bool {
 			fn := b.Table.FuncAt(r.PC)
-			return fn != nil && fn.Entry == r.PC && fn.DeclLine() == line && !fn.Wrapper && !unwritten.MatchString(fn.Name)
+			return fn != nil && fn.Entry == r.PC && fn.DeclLine() == line && !fn.Wrapper && !unwritten().MatchString(fn.Name)
 		}) {
 			marks.Funcs = append(marks.Funcs, line)
 		}

@@ -2,13 +2,13 @@ package machine
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/regnum"
 	"golang.org/x/arch/x86/x86asm"
 
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/inject/x86"
 	"lull.example/lull/internal/reader/symbols"
@@ -81,7 +81,7 @@ func (in *Instruction) Writes(c Cell, size int64) bool {
 // Code is one function's instructions.
 type Code []Instruction
 
-var panics = regexp.MustCompile(`^runtime\.(gopanic|throw|block|goPanic\w+|panic(Bounds|divide|dottype.|nildottype|shift|wrap|rangestate|makeslice(len|cap)|unsafe\w+|Index.?|Slice\w+))$`)
+var panics = lazy.Regexp(`^runtime\.(gopanic|throw|block|goPanic\w+|panic(Bounds|divide|dottype.|nildottype|shift|wrap|rangestate|makeslice(len|cap)|unsafe\w+|Index.?|Slice\w+))$`)
 
 // transferOf describes an instruction of a function, if it leads to another.
 func transferOf(inst x86.Inst, pc uint64, fn *symbols.Func) Call {
@@ -195,7 +195,7 @@ func (c Code) successors(insts []x86.Inst, i int, p *Program) (next []int) {
 		return inst.Op == x86asm.JMP || inst.Op == x86asm.RET || inst.Op == x86asm.INT
 	}
 	inst := insts[i]
-	if c[i].Transfer.IsTail || strings.HasPrefix(c[i].Callee, "runtime.") && panics.MatchString(c[i].Callee) {
+	if c[i].Transfer.IsTail || strings.HasPrefix(c[i].Callee, "runtime.") && panics().MatchString(c[i].Callee) {
 		return nil
 	}
 	if !ends(inst) && i+1 < len(c) {

@@ -7,10 +7,10 @@ import (
 	"go/token"
 	"maps"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/reader/machine"
 	"lull.example/lull/internal/reader/symbols"
 )
@@ -19,7 +19,7 @@ import (
 // a function that only calculates takes a breakpoint only if each call that the source makes
 // by its name is still there, inlined or not.
 
-var generatedByTools = regexp.MustCompile(`(^|/)(_cgo_\w+|_testmain)\.go$`)
+var generatedByTools = lazy.Regexp(`(^|/)(_cgo_\w+|_testmain)\.go$`)
 
 // A callCheck follows the calls of a function in one module, and those of its callers that may have vanished with them.
 type callCheck struct {
@@ -129,7 +129,7 @@ func (f callCheck) possibleUsers(file, name string) []string {
 
 // needsSource reports whether a check of a file's function cannot do without the calls of one of its possibleUsers.
 func (f callCheck) needsSource(user, file string) bool {
-	return (path.Dir(user) == path.Dir(file) || !f.Libraries.Contains(user)) && !generatedByTools.MatchString(user)
+	return (path.Dir(user) == path.Dir(file) || !f.Libraries.Contains(user)) && !generatedByTools().MatchString(user)
 }
 
 // lostCaller takes a use whose function has no code on any line, and the error to give if that may have run. The binary

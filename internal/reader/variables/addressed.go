@@ -1,12 +1,12 @@
 package variables
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/reader/history"
 	"lull.example/lull/internal/reader/machine"
 	"lull.example/lull/internal/reader/symbols"
@@ -56,13 +56,13 @@ func promotes(typ godwarf.Type, name string, within []*godwarf.StructType) bool 
 	})
 }
 
-var typeArguments = regexp.MustCompile(`\[.*\]`)
+var typeArguments = lazy.Regexp(`\[.*\]`)
 
 // callsByValue reports whether the code shows that a type's method takes no pointer.
 func (f *function) callsByValue(typ godwarf.Type, method string) bool {
-	wanted := typeArguments.ReplaceAllString(typ.Common().Name, "") + "." + method
+	wanted := typeArguments().ReplaceAllString(typ.Common().Name, "") + "." + method
 	is := func(name string) bool {
-		return strings.HasSuffix(name, method) && typeArguments.ReplaceAllString(name, "") == wanted
+		return strings.HasSuffix(name, method) && typeArguments().ReplaceAllString(name, "") == wanted
 	}
 	return slices.ContainsFunc(f.Inlines(), func(inner *symbols.Func) bool { return is(inner.Name) }) ||
 		slices.ContainsFunc(f.code, func(in machine.Instruction) bool { return is(in.Callee) })

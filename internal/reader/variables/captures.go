@@ -1,12 +1,12 @@
 package variables
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/reader/machine"
 	"lull.example/lull/internal/reader/symbols"
 )
@@ -61,7 +61,7 @@ func capturing(literal *symbols.Func, code machine.Code, entry *godwarf.Tree) Ca
 	return UnknownCapturing
 }
 
-var literalSuffix = regexp.MustCompile(`(\.(func)?|-range)\d+$`)
+var literalSuffix = lazy.Regexp(`(\.(func)?|-range)\d+$`)
 
 // CapturedType returns that of a variable which generic code has captured, with its place in the dictionary, or nil. Only
 // the function that declares the variable has that in its DWARF, and its literals share its dictionary.
@@ -87,8 +87,8 @@ func (f *Finder) findCapturedType(frame Frame, name string) *godwarf.ParametricT
 			declaredOn = max(declaredOn, source.Declared)
 		}
 	}
-	for function := frame.Func.Name; declaredOn != 0 && literalSuffix.MatchString(function); {
-		function = literalSuffix.ReplaceAllString(function, "")
+	for function := frame.Func.Name; declaredOn != 0 && literalSuffix().MatchString(function); {
+		function = literalSuffix().ReplaceAllString(function, "")
 		outer := f.table.Func(function)
 		if outer == nil {
 			continue

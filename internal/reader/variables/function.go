@@ -2,12 +2,12 @@ package variables
 
 import (
 	"debug/dwarf"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/reader/machine"
 	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/reader/symbols"
@@ -71,10 +71,10 @@ func LoopOwner(name string) string {
 	if !strings.Contains(name, "-range") {
 		return name
 	}
-	return loopSuffix.ReplaceAllString(name, "")
+	return loopSuffix().ReplaceAllString(name, "")
 }
 
-var loopSuffix = regexp.MustCompile(`(-range\d+)+$`)
+var loopSuffix = lazy.Regexp(`(-range\d+)+$`)
 
 // declarations returns the variables of one instance, without those inlined into it.
 func declarations(node *godwarf.Tree) (entries []*godwarf.Tree) {
