@@ -100,6 +100,12 @@ func (c *Service) Run(s *floor.Step) {
 	s.Marking.Store(process.Incarnation, true)
 	begin := c.beginning(s)
 	following := c.beginFollowing(s, begin.Ready)
+	var warning sync.WaitGroup
+	defer warning.Wait()
+	warn := sync.OnceFunc(func() { warning.Go(func() { c.warnOfStep(s, warningPatience) }) })
+	if s.Kind == api.StepRemote && begin.Ready != nil { // it will need the fleet
+		warn()
+	}
 	reply, link, err := askAcrossRestart(c.Hosts, s, hostapi.BeginStep, process, begin)
 	c.depend(s, link)
 	switch {
@@ -108,9 +114,8 @@ func (c *Service) Run(s *floor.Step) {
 	case err != nil:
 		c.Floor.Tell(floor.CancelStep{Step: s.Step, Why: err})
 	case reply.NeedsFleet:
-		var warning sync.WaitGroup
 		if !s.IsRecorded() {
-			warning.Go(func() { c.warnOfStep(s, warningPatience) })
+			warn()
 		}
 		following.follow(reply.Followed)
 		warning.Wait()
