@@ -1,19 +1,22 @@
-// Interfaces times the command line, the prompt and an editor on any program.
+// Interfaces times the command line, the prompt, an editor and the page on any program, and Delve beside them. The page needs Chromium.
 //
 // The program must keep reaching a function by itself. For each interface it is started afresh, and
 // stopped there again and again. The first time of each action, which loads what it needs, is reported apart.
 //
-//	go run ./bench/interfaces --function NAME [--lull BINARY] -- PROGRAM [ARGS]
+//	go run ./bench/interfaces --function NAME [--lull BINARY] [--delve BINARY] -- PROGRAM [ARGS]
 package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"log"
 	"os"
 	"os/signal"
+	"strings"
+	"sync"
 	"syscall"
 	"text/tabwriter"
 	"time"
@@ -26,6 +29,8 @@ const (
 	group = "subject"
 	// thinkTime is between two actions.
 	thinkTime = 30 * time.Millisecond
+	// pageThinkTime is that for the page, which draws at most five stops a second.
+	pageThinkTime = 250 * time.Millisecond
 )
 
 // An action is something that a user does through any interface.
@@ -43,52 +48,81 @@ const (
 // A user does an action, and returns when it has been answered.
 type user func(action) error
 
+// errPartOfStep says that an interface shows the stack and its variables unasked.
+var errPartOfStep = errors.New("it is a part of each step")
+
 // A session is what an interface is opened with. The interface ends with the context.
 type session struct {
 	ctx      context.Context
 	lull     fleettest.Client
+	delve    string
 	function string
+	ending   *sync.WaitGroup
 }
 
-var interfaces = []struct {
-	name string
-	open func(session) (user, error)
-}{{"command line", openCommandLine}, {"prompt", openPrompt}, {"editor", openEditor}}
+func (s session) atEnd(tidy func()) {
+	s.ending.Go(func() {
+		<-s.ctx.Done()
+		tidy()
+	})
+}
+
+type frontEnd struct {
+	name      string
+	open      func(session) (user, error)
+	thinkTime time.Duration
+	isDelve   bool
+}
+
+var frontEnds = []frontEnd{
+	{"command line", openCommandLine, thinkTime, false},
+	{"prompt", openPrompt, thinkTime, false},
+	{"editor", openEditor, thinkTime, false},
+	{"page", openPage, pageThinkTime, false},
+	{"Delve's prompt", openDelvesPrompt, thinkTime, true},
+	{"Delve's editor", openDelvesEditor, thinkTime, true},
+}
 
 func main() {
 	log.SetFlags(0)
 	log.SetPrefix("interfaces: ")
-	lull := flag.String("lull", "", "the full path of the lull `binary` to measure (default: build this checkout's)")
-	function := flag.String("function", "", "the `name` of the function to stop in")
+	var s session
+	flag.StringVar(&s.lull.Binary, "lull", "", "the full path of the lull `binary` to measure (default: build this checkout's)")
+	flag.StringVar(&s.delve, "delve", "", "the `binary` of Delve, if that is to be measured too")
+	only := flag.String("only", "", "measure only the interfaces whose names have this `text`")
+	flag.StringVar(&s.function, "function", "", "the `name` of the function to stop in")
 	repeats := flag.Int("repeats", 100, "how many stops, after the first")
 	flag.Parse()
-	if *function == "" || flag.NArg() == 0 || *repeats < 1 {
+	if s.function == "" || flag.NArg() == 0 || *repeats < 1 {
 		log.Fatal("give a --function, a program and at least one repeat: see -h")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := run(ctx, *lull, *function, *repeats)
+	err := run(ctx, s, *only, *repeats)
 	stop()
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func run(ctx context.Context, lull, function string, repeats int) error {
+func run(ctx context.Context, s session, only string, repeats int) error {
 	folder, err := os.MkdirTemp("", "lull-bench")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(folder)
-	if lull == "" {
-		lull, err = fleettest.BuildLull(ctx, folder)
+	if s.lull.Binary == "" {
+		s.lull.Binary, err = fleettest.BuildLull(ctx, folder)
 		if err != nil {
 			return err
 		}
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "in ms\t\tfirst\tmedian\tp99")
-	for _, each := range interfaces {
-		times, err := measure(ctx, lull, function, repeats, each.open)
+	for _, each := range frontEnds {
+		if each.isDelve && s.delve == "" || !strings.Contains(each.name, only) {
+			continue
+		}
+		times, err := measure(ctx, s, repeats, each)
 		if err != nil {
 			return fmt.Errorf("%s: %w", each.name, err)
 		}
@@ -97,27 +131,40 @@ func run(ctx context.Context, lull, function string, repeats int) error {
 	return table.Flush()
 }
 
-func measure(ctx context.Context, lull, function string, repeats int, open func(session) (user, error)) (map[action][]float64, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// startFleet runs the program under lull until the session ends.
+func (s *session) startFleet() error {
 	folder, err := fleettest.TempDir()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer os.RemoveAll(folder)
-	fleet, err := fleettest.Start(ctx, fleettest.Config{Lull: lull, Dir: folder, Hosts: 1})
+	fleet, err := fleettest.Start(s.ctx, fleettest.Config{Lull: s.lull.Binary, Dir: folder, Hosts: 1})
 	if err != nil {
-		return nil, err
+		return errors.Join(err, os.RemoveAll(folder))
 	}
-	defer fleet.Close()
+	s.lull = fleet.Client
+	s.atEnd(func() {
+		fleet.Close()
+		_ = os.RemoveAll(folder) // it is a temporary one
+	})
 	_, err = fleet.Hosts[0].Launch(group, group, flag.Args()...)
 	if err == nil {
-		_, err = fleet.Until(ctx, func(s api.Status) bool { return len(s.Processes) > 0 })
+		_, err = fleet.Until(s.ctx, func(s api.Status) bool { return len(s.Processes) > 0 })
 	}
-	if err != nil {
-		return nil, err
+	return err
+}
+
+func measure(ctx context.Context, s session, repeats int, front frontEnd) (map[action][]float64, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	s.ctx, s.ending = ctx, new(sync.WaitGroup)
+	defer s.ending.Wait()
+	defer cancel()
+	if !front.isDelve {
+		err := s.startFleet()
+		if err != nil {
+			return nil, err
+		}
 	}
-	do, err := open(session{ctx, fleet.Client, function})
+	do, err := front.open(s)
 	if err != nil {
 		return nil, err
 	}
@@ -126,9 +173,12 @@ func measure(ctx context.Context, lull, function string, repeats int, open func(
 		script = append(script, runToStop, look, stepOver, look, stepInto, stepOut)
 	}
 	for _, next := range script {
-		time.Sleep(thinkTime)
+		time.Sleep(front.thinkTime)
 		began := time.Now()
 		err := do(next)
+		if errors.Is(err, errPartOfStep) {
+			continue
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", next, err)
 		}
@@ -140,6 +190,9 @@ func measure(ctx context.Context, lull, function string, repeats int, open func(
 func report(table io.Writer, name string, times map[action][]float64) {
 	fmt.Fprintf(table, "%s\t%s\t%.1f\t\t\n", name, setBreakpoint, times[setBreakpoint][0])
 	for _, each := range []action{look, stepOver, stepInto, stepOut} {
+		if times[each] == nil {
+			continue
+		}
 		later := fleettest.SpreadOf(times[each][1:])
 		fmt.Fprintf(table, "\t%s\t%.1f\t%.1f\t%.1f\n", each, times[each][0], later.Median, later.P99)
 	}

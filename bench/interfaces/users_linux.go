@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/exec"
 	"strings"
 
 	"github.com/google/go-dap"
@@ -34,25 +35,38 @@ func openCommandLine(s session) (user, error) {
 	}, nil
 }
 
-// start runs a command of lull's until the session ends. Its output includes its errors.
-func (s session) start(command string) (io.Writer, *bufio.Reader, error) {
-	cmd := s.lull.Command(s.ctx, command)
+// start runs a command, whose input ends with the session. Its output includes its errors.
+func (s session) start(cmd *exec.Cmd) (io.Writer, *bufio.Reader, error) {
 	in, errIn := cmd.StdinPipe()
 	out, errOut := cmd.StdoutPipe()
 	cmd.Stderr = cmd.Stdout
-	return in, bufio.NewReader(out), errors.Join(errIn, errOut, cmd.Start())
+	err := errors.Join(errIn, errOut, cmd.Start())
+	if err == nil {
+		s.atEnd(func() { _, _ = in.Close(), cmd.Wait() })
+	}
+	return in, bufio.NewReader(out), err
 }
 
+// A prompt is described by what it says of an unknown command and of a failure, and by its command for the breakpoint.
+type prompt struct{ complaint, failure, setBreakpoint string }
+
+// sentinel is no command, so a prompt's complaint marks the end of the last one's output.
+const sentinel = "endofaction"
+
 func openPrompt(s session) (user, error) {
-	const sentinel = "endofaction" // no command, so the prompt's complaint marks the end of the last one's output
-	in, out, err := s.start("debug")
+	p := prompt{complaint: sentinel, failure: "Error: ", setBreakpoint: "break " + group + " " + s.function}
+	return p.open(s, s.lull.Command(s.ctx, "debug"))
+}
+
+func (p prompt) open(s session, cmd *exec.Cmd) (user, error) {
+	in, out, err := s.start(cmd)
 	lines := map[action]string{
-		setBreakpoint: "break " + group + " " + s.function, runToStop: "continue", look: "stack\nlocals", stepOver: "next", stepInto: "step", stepOut: "stepout",
+		setBreakpoint: p.setBreakpoint, runToStop: "continue", look: "stack\nlocals", stepOver: "next", stepInto: "step", stepOut: "stepout",
 	}
 	return func(a action) error {
 		_, err := fmt.Fprintf(in, "%s\n%s\n", lines[a], sentinel)
-		for line := ""; err == nil && !strings.Contains(line, sentinel); line, err = out.ReadString('\n') {
-			if strings.HasPrefix(line, "Error: ") {
+		for line := ""; err == nil && !strings.Contains(line, p.complaint); line, err = out.ReadString('\n') {
+			if strings.Contains(line, p.failure) {
 				return errors.New(line)
 			}
 		}
@@ -92,23 +106,31 @@ func ask[Answer any](e *editor, command string, arguments object) (answer Answer
 
 func openEditor(s session) (user, error) {
 	e := &editor{}
-	e.in, e.out, e.err = s.start("dap")
-	ask[dap.InitializeResponse](e, "initialize", object{"adapterID": "go"})
+	e.in, e.out, e.err = s.start(s.lull.Command(s.ctx, "dap"))
+	e.initialize()
 	ask[dap.AttachResponse](e, "attach", object{})
+	return e.user(s.function), e.err
+}
+
+func (e *editor) initialize() {
+	ask[dap.InitializeResponse](e, "initialize", object{"adapterID": "go", "pathFormat": "path", "linesStartAt1": true, "columnsStartAt1": true})
+}
+
+func (e *editor) user(function string) user {
 	thread := object{"threadId": 1}
 	moves := map[action]string{runToStop: "configurationDone", stepOver: "next", stepInto: "stepIn", stepOut: "stepOut"}
 	return func(a action) error {
 		switch a {
 		case setBreakpoint:
-			ask[dap.SetFunctionBreakpointsResponse](e, "setFunctionBreakpoints", object{"breakpoints": []object{{"name": s.function}}})
+			ask[dap.SetFunctionBreakpointsResponse](e, "setFunctionBreakpoints", object{"breakpoints": []object{{"name": function}}})
 		case look:
 			e.look(thread)
 		default:
-			ask[dap.StoppedEvent](e, moves[a], thread)
+			thread["threadId"] = ask[dap.StoppedEvent](e, moves[a], thread).Body.ThreadId
 			moves[runToStop] = "continue"
 		}
 		return e.err
-	}, e.err
+	}
 }
 
 func (e *editor) look(thread object) {
