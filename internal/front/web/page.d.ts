@@ -33,6 +33,8 @@ interface Session {
   /** The addresses of all coordinators, and when to ask for them again. */
   coordinators?: string[];
   coordinatorsDue?: number;
+  /** When the fleet was last known to be held. */
+  heldAt?: number;
   /** Why the user must log in again. */
   problem?: unknown;
 }

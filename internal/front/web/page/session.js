@@ -6,7 +6,8 @@ import { sentence } from "./text.js";
 
 /** Twice the longest that a coordinator takes to answer a watch. */
 const watchLimitMs = 6000;
-const restMs = 200;
+/** The rest between two watches. Near a hold it is short, since each step changes the state twice, and its user waits for the second change. */
+const restMs = 200, heldRestMs = 2, nearHoldMs = 1000;
 const coordinatorsEveryMs = 3000;
 const roles = ["look", "snapshot", "debug", "admin"];
 
@@ -49,7 +50,8 @@ export async function beginSession() {
       await watch(own, AbortSignal.any([signal, AbortSignal.timeout(watchLimitMs)])).catch(() => { own.isLost = true; });
       redraw();
     }
-    await new Promise((resolve) => setTimeout(resolve, restMs));
+    const isNearHold = !own.isLost && performance.now() < (own.heldAt ?? -Infinity) + nearHoldMs;
+    await new Promise((resolve) => setTimeout(resolve, isNearHold ? heldRestMs : restMs));
   }
 }
 
@@ -61,6 +63,9 @@ async function watch(own, signal) {
     call("lead", null, signal).then(({ addresses }) => { own.coordinators = addresses ?? []; }, () => {}); // the watch reports an outage
   }
   const state = await call("watch", { after: own.isLost ? 0 : own.state?.version ?? 0 }, signal);
+  if (state.holds || own.state?.holds) {
+    own.heldAt = performance.now();
+  }
   if (state.holds) {
     own.ending = undefined;
   } else if (own.state?.holds || own.ending && state.notice) { // the next snapshot clears the notice, so the page remembers it

@@ -19,7 +19,13 @@ const mostLines = 5000;
 /** @type {Record<string, number>} */
 const moves = { ArrowUp: -1, ArrowDown: 1, PageUp: -20, PageDown: 20, Home: -Infinity, End: Infinity };
 
-/** @typedef {{text: Description, hasCode: boolean}} Line */
+/**
+ * @typedef {object} Line
+ * @property {Description} text
+ * @property {boolean} hasCode
+ * @property {Listing} [listing] that it was last drawn in
+ * @property {{look: string, row: Description}} [drawn]
+ */
 
 /**
  * Splits Go source into coloured lines.
@@ -68,24 +74,40 @@ function onkeydown(event) {
  * @property {Content} [below] the current line
  */
 
-/** @param {Line[]} lines @param {Listing} listing */
-function draw(lines, { line, hint, pick, marks, below }) {
-  const skipped = Math.max(0, Math.min(line - mostLines / 2, lines.length - mostLines));
-  const tabStop = lines[line - 1] ? line : 1 + lines.findIndex(({ hasCode }, i) => hasCode && i >= skipped);
-  const rows = lines.slice(skipped, skipped + mostLines).map(({ text, hasCode }, i) => {
-    const n = skipped + i + 1;
-    const canPick = hasCode || n === line;
+/**
+ * Describes a line. It gives the same description until the line looks different, so `patch` passes over most of a long file.
+ * @param {Line} own
+ * @param {number} n
+ * @param {boolean} isTabStop
+ * @param {Listing} listing
+ */
+function rowOf(own, n, isTabStop, listing) {
+  const { line, hint, marks } = listing;
+  const className = `line ${n === line ? "current" : ""} ${marks?.has(n) ? `marked ${marks.get(n)}` : ""}`;
+  const look = `${className} ${isTabStop} ${hint}`;
+  own.listing = listing;
+  if (own.drawn?.look !== look) {
+    const canPick = own.hasCode || n === line;
     /** @param {MouseEvent} event */
     const onclick = (event) => {
-      if (canPick && (event.target instanceof HTMLButtonElement || marks && getSelection()?.isCollapsed)) {
-        pick(n);
+      if (canPick && (event.target instanceof HTMLButtonElement || own.listing?.marks && getSelection()?.isCollapsed)) {
+        own.listing?.pick(n);
       }
     };
-    return [
-      el("div", { className: `line ${n === line ? "current" : ""} ${marks?.has(n) ? `marked ${marks.get(n)}` : ""}`, onclick },
-        canPick ? el("button", { className: "number", value: String(n), tabIndex: n === tabStop ? 0 : -1, title: hint }, String(n)) : el("span", "number", String(n)), text),
-      n === line && below,
-    ];
+    const number = canPick ? el("button", { className: "number", value: String(n), tabIndex: isTabStop ? 0 : -1, title: hint }, String(n)) : el("span", "number", String(n));
+    own.drawn = { look, row: el("div", { className, onclick }, number, own.text) };
+  }
+  return own.drawn.row;
+}
+
+/** @param {Line[]} lines @param {Listing} listing */
+function draw(lines, listing) {
+  const { line, below } = listing;
+  const skipped = Math.max(0, Math.min(line - mostLines / 2, lines.length - mostLines));
+  const tabStop = lines[line - 1] ? line : 1 + lines.findIndex(({ hasCode }, i) => hasCode && i >= skipped);
+  const rows = lines.slice(skipped, skipped + mostLines).map((own, i) => {
+    const n = skipped + i + 1;
+    return [rowOf(own, n, n === tabStop, listing), n === line && below];
   });
   return [
     lines.length > mostLines && el("p", "faint", `Lines ${skipped + 1} to ${skipped + mostLines} of ${lines.length}. For others, type FILE:LINE in the Code view.`),
