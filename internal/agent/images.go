@@ -29,11 +29,12 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 			intent, _ := a.orders.Intent(request.Breakpoint)
 			reply.Wait = a.governor.Serve(governor.Key{Breakpoint: request.Breakpoint, Revision: intent.Revision, Owner: intent.Owner}, m.PID)
 		}
-		frozen := request.Stop != "" && a.pauses.StopsSoon(m)
-		var moment uint64
+		moment, frozen := uint64(0), false
+		if request.Stop != "" {
+			moment, frozen = a.pauses.MomentSoon(m)
+		}
 		if frozen {
 			a.arming.AwaitRoots(m)
-			moment, _ = m.Local.Moment() // IsAsAt tells if it has thawed since
 		}
 		switch copied, err := m.CopyCaller(request.Link, copier.Options{Size: request.Size, Frozen: frozen}); {
 		case proc.IsDumpingCore(m.PID):

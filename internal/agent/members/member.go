@@ -56,8 +56,6 @@ type Member struct {
 	replaced   map[int]Site // the last that each had before, for hits that are read late
 	until      until
 	stepped    []stepEnd
-
-	frozenCopy atomic.Pointer[frozenCopy]
 }
 
 // Table lists the host's processes. One that has exited stays until its last hit is safe.
@@ -130,6 +128,14 @@ func (m *Member) CopyHit(hit trap.Hit, options copier.Options) (*image.Image, er
 		return nil, err
 	}
 	return p.Hit(hit, options)
+}
+
+func (m *Member) CopyCaller(link token.Link, options copier.Options) (*image.Image, error) {
+	p, err := m.Copier()
+	if err != nil {
+		return nil, err
+	}
+	return p.Link(link, options)
 }
 
 // MayCall reports whether a member can turn up as a caller in another's stack.

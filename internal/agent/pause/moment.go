@@ -34,8 +34,14 @@ func (o *Owner) AwaitFrozen(ctx context.Context, m *members.Member) (moment uint
 
 // StopsSoon waits a little for a member to be frozen, and reports whether it is.
 func (o *Owner) StopsSoon(m *members.Member) bool {
+	_, isFrozen := o.MomentSoon(m)
+	return isFrozen
+}
+
+// MomentSoon is StopsSoon, and also returns the member's moment.
+func (o *Owner) MomentSoon(m *members.Member) (moment uint64, isFrozen bool) {
 	ctx, cancel := context.WithTimeout(o.ctx, time.Second)
 	defer cancel()
-	_, err := o.AwaitFrozen(ctx, m)
-	return err == nil
+	moment, err := o.AwaitFrozen(ctx, m)
+	return moment, err == nil
 }
