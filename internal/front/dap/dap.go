@@ -16,6 +16,7 @@ import (
 	protocol "github.com/google/go-dap"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/prompt"
@@ -49,11 +50,12 @@ type adapter struct {
 	done        bool
 	isShared    bool // its user has been told that others use the fleet
 
-	breakpoints map[string][]*breakpoint // by the request that sets them together
-	texts       map[string]string        // by the same: the file whose lines they are numbered by
-	stop        *stop                    // nil while the editor takes the fleet to be running
-	waiting     []string                 // snapshots that it has yet to show
-	foreignStop uint64                   // the last stop for someone else that was mentioned
+	breakpoints map[string][]*breakpoint      // by the request that sets them together
+	texts       map[string]string             // by the same: the file whose lines they are numbered by
+	fitting     memo.Map[ownCopy, api.Source] // see builtSource
+	stop        *stop                         // nil while the editor takes the fleet to be running
+	waiting     []string                      // snapshots that it has yet to show
+	foreignStop uint64                        // the last stop for someone else that was mentioned
 	stepping    *stepping
 	endListing  func()   // cancels the latest reading of goroutines
 	targets     []string // the groups that were last offered to step into, after ""

@@ -53,7 +53,7 @@ func (a *adapter) loadFrames(ctx context.Context, id int) error {
 			f.Hit = scope.Hit
 		}
 		if sources[fileOf(f)] == nil {
-			sources[fileOf(f)] = a.sourceOf(ctx, fileOf(f))
+			sources[fileOf(f)] = a.sourceOf(ctx, fileOf(f), f.Place.Incarnation)
 		}
 		frame := protocol.StackFrame{
 			Id: a.newID(), Name: render.Escape(fmt.Sprintf("%s [%s]", render.FrameName(f), f.Process)),
@@ -80,11 +80,11 @@ func frameIn(file api.SourceRequest) api.Frame {
 }
 
 // sourceOf gives the editor's own file, unless that is not the one that was built and the host's is.
-func (a *adapter) sourceOf(ctx context.Context, file api.SourceRequest) *protocol.Source {
+func (a *adapter) sourceOf(ctx context.Context, file api.SourceRequest, incarnation uint64) *protocol.Source {
 	source := &protocol.Source{Name: render.Escape(path.Base(file.File))}
 	local, ok := a.localCopy(ctx, file)
 	if own, err := os.ReadFile(local); ok && err == nil {
-		built, _ := client.SourceNear(ctx, a.session.Client, frameIn(file), local)
+		built := a.builtSource(ctx, file, local, ownCopy{incarnation, file.File, string(own)})
 		if ok = built.Text == string(own); built.Notice != "" {
 			a.sayf("Note: %s.", built.Notice)
 		}
@@ -96,6 +96,25 @@ func (a *adapter) sourceOf(ctx context.Context, file api.SourceRequest) *protoco
 		source.SourceReference, source.Origin = a.paths.refer(file), "from the service's host"
 	}
 	return source
+}
+
+// An ownCopy is the editor's text of a file, and the process with whose build it is compared.
+type ownCopy struct {
+	incarnation uint64
+	file, text  string
+}
+
+// builtSource is client.SourceNear. It remembers the copies that fit, since each step would ask again about every library file on the stack.
+func (a *adapter) builtSource(ctx context.Context, file api.SourceRequest, local string, own ownCopy) api.Source {
+	built, isKnown := a.fitting.Load(own)
+	if isKnown {
+		return built
+	}
+	built, err := client.SourceNear(ctx, a.session.Client, frameIn(file), local)
+	if err == nil && own.incarnation != 0 && built.Text == own.text && built.Notice == "" && built.Unchecked == "" {
+		a.fitting.Store(own, built)
+	}
+	return built
 }
 
 // localCopy returns the editor's file that fits the build, or else the likeliest.
