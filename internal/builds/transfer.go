@@ -29,7 +29,7 @@ func Part(file *os.File, offset int64) (hostapi.BuildPart, error) {
 	if err != nil {
 		return hostapi.BuildPart{}, err
 	}
-	data := make([]byte, hostapi.BuildPartBytes)
+	data := hostapi.NewPartData()
 	n, err := file.ReadAt(data, offset)
 	if errors.Is(err, io.EOF) {
 		err = nil
@@ -48,6 +48,7 @@ func Fetch(ctx context.Context, id target.BuildID, into *os.File, get Getter) er
 		part, err := get(ctx, hostapi.BuildRequest{Build: id, Offset: offset})
 		if err == nil {
 			_, err = into.WriteAt(part.Data, offset)
+			part.Release()
 		}
 		return part.Size, err
 	}

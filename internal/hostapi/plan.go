@@ -94,8 +94,8 @@ type BuildRequest struct {
 
 // A BuildPart answers a BuildRequest.
 type BuildPart struct {
-	Size int64  `json:"size"` // of the whole
-	Data []byte `json:"data"`
+	Size int64    `json:"size"` // of the whole
+	Data PartData `json:"data"`
 	// IdleCores is how many its host has to spare.
 	IdleCores float64 `json:"idle_cores,omitempty"`
 	// IsPutOff is the whole answer to a slow request for the first part, while the host's services need all its cores.

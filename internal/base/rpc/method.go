@@ -42,20 +42,28 @@ func (m Method[Request, Reply]) Handle(mux *http.ServeMux, limit int64, guard Gu
 			reply, err = handle(ctx, request)
 		}
 		respond(w, codecOf(r), reply, err)
+		if lent, ok := any(reply).(Releaser); ok {
+			lent.Release()
+		}
 	})
 }
+
+// A Releaser is a reply that is told when its server has no more use for it.
+type Releaser interface{ Release() }
 
 // A Guard decides whether a request may go on.
 type Guard func(*http.Request) (context.Context, error)
 
 func decode(format codec, body io.Reader, request any) error {
 	// Reading to the end lets the server notice a caller that goes away.
-	data, err := io.ReadAll(body)
+	buffer := newMessageBuffer()
+	defer reuse(buffer)
+	_, err := buffer.ReadFrom(body)
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return Errorf(TooLarge, "the request is larger than the limit of %d bytes", tooLarge.Limit)
 	}
 	if err == nil {
-		err = format.unmarshal(data, request)
+		err = format.unmarshal(buffer.Bytes(), request)
 	}
 	if err != nil {
 		return Errorf(Invalid, "unreadable request: %v", err)
