@@ -39,3 +39,7 @@ The test failed on another machine, 3.2 s behind. Four busy loops on its eight c
 
 **By chance.** On three cores of its own the test passed 12 of 12 runs, with 1.15 to 1.68 idle. With two other programs that were busy in bursts, the clock was never slowed with over 0.85 idle, but 2 of 26 runs failed for an election, with under 0.8 idle.
 So the test needs cores that nothing else uses, which `scripts/lanes` gives it.
+
+## What is still open
+
+Builds are now [prepared ahead](../preparing-builds.md), and a prepared build needs no brake. The brake still comes for a build that began to run in the last minute or so, and on a host that has been full since then.
