@@ -45,6 +45,7 @@ func (c *Service) prepareNext(s *floor.Step) {
 	if end == nil {
 		return
 	}
+	c.readEnd(s)
 	go func() {
 		stop := end.Reading.(*stacks.Stop)
 		c.Stacks.ReadStepEnd(stop)

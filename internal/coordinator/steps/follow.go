@@ -98,7 +98,7 @@ func (f *following) askCallers(first token.Link) {
 // beginFollowing saves a remote step a round trip, if both its plan and its stop's stack name its caller. The leg may be nil.
 func (c *Service) beginFollowing(s *floor.Step, leg *hostapi.ReadyLeg) *following {
 	f := &following{c, s, map[token.Link]func() hostapi.Followed{}}
-	if s.Kind == api.StepRemote && leg != nil && s.From.Reading.(*stacks.Stop).HasCaller(leg.Plan.Link) {
+	if s.Kind == api.StepRemote && !s.IsRecorded() && leg != nil && s.From.Reading.(*stacks.Stop).HasCaller(leg.Plan.Link) {
 		f.askCallers(leg.Plan.Link)
 	}
 	return f

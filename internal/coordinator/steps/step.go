@@ -66,8 +66,10 @@ func (c *Service) Step(ctx context.Context, request api.StepRequest) (api.FleetS
 	c.Stacks.ForgetQueuedStacks() // before the user can ask for one
 	passedOver := sync.OnceValue(func() string { return c.passedOver(ctx, begun.Step) })
 	if ended.Failure == "" {
-		go passedOver() // while the hosts stop
-		c.readEnd(begun.Step)
+		go passedOver()                // while the hosts stop
+		if len(c.Floor.Steps()) == 0 { // or else a record may yet run its process
+			c.readEnd(begun.Step)
+		}
 	}
 	switch {
 	case ended.Refusal != nil:
@@ -103,7 +105,7 @@ func (c *Service) Run(s *floor.Step) {
 	var warning sync.WaitGroup
 	defer warning.Wait()
 	warn := sync.OnceFunc(func() { warning.Go(func() { c.warnOfStep(s, warningPatience) }) })
-	if s.Kind == api.StepRemote && begin.Ready != nil { // it will need the fleet
+	if s.Kind == api.StepRemote && !s.IsRecorded() && begin.Ready != nil { // it will need the fleet
 		warn()
 	}
 	reply, link, err := askAcrossRestart(c.Hosts, s, hostapi.BeginStep, process, begin)
