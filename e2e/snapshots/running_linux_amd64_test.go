@@ -139,6 +139,23 @@ func TestACallerThatIsLostWhileStoringLeavesTheBreakpoint(t *testing.T) {
 	awaitArmed(u, b.ID)
 }
 
+// The buffer has room for one copy, so the router's second stays a fork.
+func TestANewLeaderEndsTheLastOnesForks(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{AgentArgs: []string{"--snapshot-memory", "80MB"}}, 48)
+	u := a.Admin
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot", "--times", "2")
+	killReader := a.haltReader()
+	a.ask(1)()
+	a.ask(2)()
+	awaitHit(u, b.ID, 1)
+	a.Coordinator.Crash()
+	killReader()
+	equal(t, "whether a fork is left", a.forks() > 0, true)
+	rig.Check(t, a.Coordinator.Restart())
+	rig.Until(t, "the forks have been collected", func() bool { return a.forks() == 0 })
+}
+
 func TestARequestWaitsForNoSlowHost(t *testing.T) {
 	t.Parallel()
 	a := startAtlas(t, fleettest.Config{CoordinatorArgs: []string{"--snapshot-wait", "1s"}}, 0)

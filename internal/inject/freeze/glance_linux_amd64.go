@@ -28,6 +28,8 @@ const (
 	lateLimit = 10 * time.Millisecond
 	// forkLimit is when it gives up on a process that gets no core.
 	forkLimit = time.Second
+	// stoppedLimit is when the agent kills a holder that a signal has stopped, which lets its threads go.
+	stoppedLimit = 40 * time.Millisecond
 )
 
 var errStarved = errors.New("it is starved of CPU")
@@ -61,6 +63,7 @@ type Glimpse struct {
 // Glance stops a process for a few milliseconds at most, and for as long as the kernel takes to fork it. One that is frozen stays so.
 func (f *Freezer) Glance(request GlanceRequest) (glimpse Glimpse, err error) {
 	if f.holder != nil {
+		defer time.AfterFunc(stoppedLimit, f.holder.killIfStopped).Stop()
 		err = f.holder.send("Glance", request, &glimpse)
 		return glimpse, err
 	}

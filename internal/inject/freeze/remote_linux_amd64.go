@@ -116,7 +116,7 @@ func (r *remote) awaitCounting(call *rpc.Call, beats <-chan time.Time) error {
 			}
 			return call.Error
 		case <-beats:
-			if stat, err := proc.ReadStat(r.process.Pid); err == nil && stat.State == 'T' {
+			if r.isStopped() {
 				stopped++
 			} else {
 				stopped = 0
@@ -125,6 +125,17 @@ func (r *remote) awaitCounting(call *rpc.Call, beats <-chan time.Time) error {
 				_ = r.process.Kill()
 			}
 		}
+	}
+}
+
+func (r *remote) isStopped() bool {
+	stat, err := proc.ReadStat(r.process.Pid)
+	return err == nil && stat.State == 'T'
+}
+
+func (r *remote) killIfStopped() {
+	if r.isStopped() {
+		_ = r.process.Kill() // it fails only if that has ended
 	}
 }
 
