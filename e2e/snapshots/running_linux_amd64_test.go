@@ -190,9 +190,16 @@ func TestARequestWaitsForNoSlowHost(t *testing.T) {
 	equal(t, "whether it leaves its breakpoint", late.LetGo, true)
 	u.Do("clear", fmt.Sprint(b.ID))
 
-	b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
-	has(t, askWhileHalted(1, 7), "24c7")
-	missed := awaitHit(u, b.ID, 0)
+	missed := api.Hit{Kept: true}
+	for missed.Kept { // likewise, a request that the brake has stopped may reach its breakpoint only under the next agent
+		b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
+		lagBefore = lag()
+		has(t, askWhileHalted(1, 7), "24c7")
+		missed = awaitHit(u, b.ID, 0)
+		if missed.Kept && lag()-lagBefore < 0.5 {
+			t.Fatal("the request waited for its own host, though the clock ran")
+		}
+	}
 	equal(t, "the hit", fmt.Sprint(missed.Kind, missed.Kept, missed.LetGo), "capturefalse true")
 	has(t, missed.Note, "it has no snapshot, because")
 	rig.Until(t, "a later pass has taken its place", func() bool {
