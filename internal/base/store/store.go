@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,12 +30,10 @@ var (
 type DB struct {
 	*openFile
 	through func(change func(*Tx)) error // see Through
-	posted  atomic.Int64                 // writes that nobody waits for, until they are done
 
-	// Lock order: commit, then mu.
-	commit  sync.Mutex // held by the writer that commits for all who wait
-	mu      sync.Mutex
-	waiting []*write
+	mu         sync.Mutex // nothing is taken under it
+	waiting    []*write   // in order; the first are being committed
+	lastPosted *write
 }
 
 // An openFile is what all handles on a file share.
@@ -55,6 +54,7 @@ type openFile struct {
 type write struct {
 	change func(*Tx)
 	err    error
+	done   chan struct{} // closed once err is set
 }
 
 type failure struct {
@@ -85,58 +85,80 @@ func Read[V any](db *DB, read func(*Tx) V) (value V, err error) {
 
 // Update writes, and returns once the change is on disk. Changes may share a transaction, and then fail together.
 func (db *DB) Update(change func(*Tx)) error {
-	mine := db.enqueue(change)
-	db.commitWaiting()
+	mine := &write{change: change, done: make(chan struct{})}
+	if db.enqueue(mine, false) {
+		db.commitFirst()
+	}
+	<-mine.done
 	return mine.err
 }
 
 // Post is Update for a caller that must not wait. Changes stay in order, and done gets the result.
 func (db *DB) Post(change func(*Tx), done func(error)) {
-	db.posted.Add(1)
-	mine := db.enqueue(change)
+	mine := &write{change: change, done: make(chan struct{})}
+	isFirst := db.enqueue(mine, true)
 	go func() {
-		db.commitWaiting()
-		db.posted.Add(-1)
+		if isFirst {
+			db.commitFirst()
+		}
+		<-mine.done
 		done(mine.err)
 	}()
 }
 
 // Settle waits for the changes that have been posted so far.
 func (db *DB) Settle() {
-	if db.posted.Load() > 0 {
-		db.commitWaiting()
+	db.mu.Lock()
+	last := db.lastPosted
+	db.mu.Unlock()
+	if last != nil {
+		<-last.done
 	}
 }
 
-func (db *DB) enqueue(change func(*Tx)) *write {
+// enqueue reports whether the queue was empty. The caller must then call commitFirst.
+func (db *DB) enqueue(w *write, isPosted bool) (isFirst bool) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	db.waiting = append(db.waiting, &write{change: change})
-	return db.waiting[len(db.waiting)-1]
+	db.waiting = append(db.waiting, w)
+	if isPosted {
+		db.lastPosted = w
+	}
+	return len(db.waiting) == 1
 }
 
-func (db *DB) commitWaiting() {
-	db.commit.Lock()
-	defer db.commit.Unlock()
+// commitFirst stores as many of the waiting writes as one transaction takes, and leaves the rest to another
+// goroutine. So no caller waits for a write that came after its own, however fast those come.
+func (db *DB) commitFirst() {
 	db.mu.Lock()
 	batch := db.waiting
-	db.waiting = nil
 	db.mu.Unlock()
-	for len(batch) > 0 {
-		taken := len(batch) // if the transaction does not even begin, all fail
-		err := db.store(func(tx *Tx) {
-			for i, w := range batch {
-				w.change(tx)
-				if tx.isFull() {
-					taken = i + 1
-					return
-				}
+	err := errPanicked
+	defer func() { db.finish(batch, err) }()
+	err = db.store(func(tx *Tx) { // if the transaction does not even begin, all fail
+		for i, w := range batch {
+			w.change(tx)
+			if tx.isFull() {
+				batch = batch[:i+1]
+				return
 			}
-		})
-		for _, w := range batch[:taken] {
-			w.err = err
 		}
-		batch = batch[taken:]
+	})
+}
+
+var errPanicked = errors.New("another change in the same transaction panicked")
+
+// finish takes the first writes out of the queue.
+func (db *DB) finish(batch []*write, err error) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	for _, w := range batch {
+		w.change, w.err = nil, err
+		close(w.done)
+	}
+	db.waiting = slices.Delete(db.waiting, 0, len(batch))
+	if len(db.waiting) > 0 {
+		go db.commitFirst()
 	}
 }
 
