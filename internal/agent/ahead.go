@@ -2,6 +2,7 @@ package agent
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,12 +22,15 @@ const (
 	floodHits = 5000
 	// A breakpoint sends aheadBurst captures ahead, and then aheadPerSecond.
 	aheadBurst, aheadPerSecond = 8, 2
+	// mostAhead is how many of a host's captures may be on that way at once, so that a slow coordinator is not given ever more.
+	mostAhead = 2 * aheadBurst
 	// longestLead is the most that the hits of a flood wait in their ring for such captures.
 	longestLead = 250 * time.Millisecond
 )
 
 type ahead struct {
-	send func([]hostapi.HitRecord) error
+	send     func([]hostapi.HitRecord) error
+	underWay atomic.Int32
 
 	mu           sync.Mutex
 	byBreakpoint map[int]*rate.Limiter // since the flood began
@@ -74,8 +78,12 @@ func (a *hitService) sendAheadOfFlood(record hostapi.HitRecord) {
 	if record.Kind != api.HitCapture || record.Stack == nil || record.HitCondition != "" || record.Judgement != (hitlog.Judgement{}) {
 		return
 	}
-	if a.ahead.allows(record.Breakpoint, a.outbox.Undelivered() >= floodHits) {
-		go func() { _ = a.ahead.send([]hostapi.HitRecord{record}) }() // or else it comes in its turn
+	if a.ahead.underWay.Load() < mostAhead && a.ahead.allows(record.Breakpoint, a.outbox.Undelivered() >= floodHits) {
+		a.ahead.underWay.Add(1)
+		go func() {
+			defer a.ahead.underWay.Add(-1)
+			_ = a.ahead.send([]hostapi.HitRecord{record}) // or else it comes in its turn
+		}()
 	}
 }
 
