@@ -3,6 +3,8 @@ package hits
 import (
 	"context"
 
+	"golang.org/x/sync/semaphore"
+
 	"lull.example/lull/internal/hitlog"
 )
 
@@ -13,15 +15,46 @@ const queuedHits = 2000
 // stackBytesPerHit is how many bytes of a stack take as long to store as one hit.
 const stackBytesPerHit = 2 << 10
 
-// awaitRoom waits for a message's turn. One that is larger than the queue goes alone.
+// queuedUnlogged is queuedHits for the hits that come outside their hosts' logs. They have a queue of their own, so that
+// they pass a backlog. It is short, or with many hosts they would take the disk from the backlog and from commands.
+const queuedUnlogged = queuedHits / 10
+
+func weightOf(record hitlog.Record) int64 {
+	return 1 + int64(len(record.Stack)+len(record.Message))/stackBytesPerHit
+}
+
+// awaitRoom waits for a message's turn.
 func (s *Store) awaitRoom(message hitlog.Message) (done func()) {
 	var weight int64
 	for _, part := range message.Parts {
 		for _, item := range part.Items {
-			weight += 1 + int64(len(item.Record.Stack)+len(item.Record.Message))/stackBytesPerHit
+			weight += weightOf(item.Record)
 		}
 	}
-	weight = min(weight, queuedHits)
-	_ = s.room.Acquire(context.Background(), weight) // it fails only with its context
-	return func() { s.room.Release(weight) }
+	return s.room.enter(weight)
+}
+
+// KeepInTurn is Keep for the hits that a host sends outside its log.
+func (s *Store) KeepInTurn(host string, records []hitlog.Record) error {
+	var weight int64
+	for _, record := range records {
+		weight += weightOf(record)
+	}
+	defer s.unloggedRoom.enter(weight)()
+	return s.Keep(host, records...)
+}
+
+// A room is a share of the disk's queue.
+type room struct {
+	free *semaphore.Weighted
+	size int64
+}
+
+func newRoom(size int64) room { return room{semaphore.NewWeighted(size), size} }
+
+// enter waits for some hits' turn. If they are more than the room takes, they go alone.
+func (r room) enter(weight int64) (leave func()) {
+	weight = min(weight, r.size)
+	_ = r.free.Acquire(context.Background(), weight) // it fails only with its context
+	return func() { r.free.Release(weight) }
 }

@@ -35,3 +35,24 @@ func TestOneHostsBacklogAtATimeWaitsForTheDisk(t *testing.T) {
 		t.Errorf("%d hits came in %d commits", s.Added(), commits.Load())
 	}
 }
+
+func TestCapturesThatAreSentAheadPassABacklogInTurn(t *testing.T) {
+	file := must.Get(store.Open(filepath.Join(t.TempDir(), "db"), store.Migration{}))
+	defer file.Close()
+	const hosts = 8
+	var commits atomic.Int32
+	s := New(file.Through(func(change func(*store.Tx)) error {
+		commits.Add(1)
+		return file.Update(change)
+	}), nil)
+	defer s.room.enter(queuedHits)()
+	var sending sync.WaitGroup
+	for host := range hosts {
+		large := hitlog.Record{Hit: api.Hit{ID: fmt.Sprint(host)}, Stack: make([]byte, queuedUnlogged*stackBytesPerHit)}
+		sending.Go(func() { must.Succeed(t, s.KeepInTurn(fmt.Sprint(host), []hitlog.Record{large})) })
+	}
+	sending.Wait()
+	if commits.Load() != hosts || s.Added() != hosts {
+		t.Errorf("%d hits came in %d commits", s.Added(), commits.Load())
+	}
+}

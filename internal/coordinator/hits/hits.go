@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
@@ -30,7 +28,8 @@ type Store struct {
 	added   atomic.Uint64 // hits since the start
 	refused sync.Map      // of errors, by the source whose last hits could not be stored
 	behind  Behind
-	room    *semaphore.Weighted // in the disk's queue
+
+	room, unloggedRoom room
 }
 
 // Behind says which hosts' earlier hits may be missing. If it is patient, it first waits a little for them.
@@ -44,7 +43,7 @@ type source struct {
 
 // New begins a run on a disk.
 func New(db *store.DB, behind Behind) *Store {
-	return &Store{db: db, behind: behind, room: semaphore.NewWeighted(queuedHits), log: hitlog.Log{Limits: limits, Run: hitlog.NewRun()}}
+	return &Store{db: db, behind: behind, room: newRoom(queuedHits), unloggedRoom: newRoom(queuedUnlogged), log: hitlog.Log{Limits: limits, Run: hitlog.NewRun()}}
 }
 
 // signalFor announces new hits of one owner, or of anyone for "".

@@ -256,7 +256,7 @@ func (r *Roster) Keep(ctx context.Context, request hostapi.KeepRequest) (api.Non
 	if err != nil {
 		return api.None{}, err
 	}
-	return api.None{}, r.config.Hits.Keep(link.Name, request.Hits...)
+	return api.None{}, r.config.Hits.KeepInTurn(link.Name, request.Hits)
 }
 
 // shutOutRevoked ends the sessions of hosts whose tickets the orders revoke, and takes up the
