@@ -28,6 +28,9 @@ const (
 	// Scans are at least scanGap apart, and take at most one part in scanShare of a core.
 	scanGap   = 300 * time.Millisecond
 	scanShare = 10
+	// A clock with over one part in stillRate of its rate is only slowed. Its services need their cores, so scans take less.
+	stillRate       = 8
+	slowedScanShare = 50
 )
 
 // A Clock is a host's clock. A *clock.Page is one.
@@ -72,7 +75,7 @@ func (g *Guard) Run(ctx context.Context) {
 	g.report(g.load())
 	real := g.Clock.Real()
 	fleet, _ := g.Clock.Now()
-	wasSlow, resumed, nextScan := false, fleet, real
+	wasSlow, wasStill, resumed, nextScan := false, false, fleet, real
 	for {
 		if len(g.debts) == 0 && g.sleepWhileFree(ctx) {
 			real = g.Clock.Real()
@@ -83,7 +86,8 @@ func (g *Guard) Run(ctx context.Context) {
 		}
 		realBefore, fleetBefore := real, fleet
 		real = g.Clock.Real()
-		fleet, _ = g.Clock.Now()
+		var held bool
+		fleet, held = g.Clock.Now()
 		if g.stood += time.Duration(real - realBefore); fleet != fleetBefore {
 			g.stood = 0
 		}
@@ -91,12 +95,14 @@ func (g *Guard) Run(ctx context.Context) {
 		if slow {
 			resumed = fleet
 		}
-		stopped := slow && !wasSlow
-		if wasSlow = slow; real < nextScan && !stopped {
-			continue
-		}
-		if stopped {
+		still := slow && (held || stillRate*(fleet-fleetBefore) < real-realBefore)
+		slowed, stopped := slow && !wasSlow, still && !wasStill
+		wasSlow, wasStill = slow, still
+		if slowed || stopped {
 			clear(g.open) // peers may have closed while the fleet ran
+		}
+		if real < nextScan && !stopped {
+			continue
 		}
 		if slow && g.isSlowNow() {
 			g.report(g.relax())
@@ -105,6 +111,9 @@ func (g *Guard) Run(ctx context.Context) {
 		}
 		took := g.Clock.Real() - real
 		nextScan = real + max(int64(scanGap), scanShare*took)
+		if slow && !still {
+			nextScan = max(nextScan, real+slowedScanShare*took)
+		}
 		if g.Scanned != nil {
 			g.Scanned(time.Duration(took))
 		}
