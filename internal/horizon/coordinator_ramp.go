@@ -275,7 +275,8 @@ func (c *Coordinator) step(now int64, building, distant bool) int64 {
 	}
 	// A fleet that was booked for stalls takes a long step only after it has had one.
 	step := min(c.wantedStep(), max(c.longestHastyStep(), c.stepFor(now-r.stepped)))
-	if building && c.phase != Engaging && c.view.release < now+lead/2 { // stalls use the lead up
+	// Stalls use the lead up. It is won back by a long step, but not while a second host is away, which might never take it.
+	if building && c.phase != Engaging && c.view.release < now+lead/2 && !c.isHostAway(now) {
 		step = max(step, stepRounds*(now-r.stepped))
 	}
 	doubling := (g.Full - g.Release) / doublings

@@ -121,6 +121,12 @@ func TestClocksThatDisagreeMeetGently(t *testing.T) {
 	}
 }
 
+func TestAHostThatIsCutOffDuringAnothersStallEndsWithinTheTolerance(t *testing.T) {
+	r := clean(t, fleet(7, Link{}, 30*sec, Step{At: armedBy, Op: Pause},
+		Step{At: 16 * sec, Op: Stall, Host: 2, For: 1600 * ms}, Step{At: 16840 * ms, Op: Isolate, Host: 3, For: time.Hour}))
+	atMost(t, "skew", r.WorstSkew, horizon.DefaultTolerance)
+}
+
 // Some host is stalled at nearly every moment, from before the breakpoint is set.
 func TestAFleetEngagesAndStaysPausedThoughHostsStallInTurn(t *testing.T) {
 	for _, n := range networks {
