@@ -28,7 +28,7 @@ Any host may stop at any moment, so no clock may pass what it has heard of anoth
 A and B are kept, and D up to 128 hosts. The simulator charges nothing for receiving, so D was not trusted beyond that. C replaces the third quartile in `pacedRate` by the first, and leaves out the period. On
 real machines it gave 0.62 against 0.65 without, with 90,000 waits at the ceiling against 57,000, so it was dropped. E gave 0.42 against 0.55 in one run each, which is within the machines' noise.
 
-The rest of the gap on busy machines is the second hop through the coordinator, and agents that wait for a core. Not built: hosts that tell each other, and hosts with no breakpoint that promise their ceiling.
+The rest of the gap on busy machines is the second hop through the coordinator, and agents that wait for a core. [Promises](promises.md) came next.
 
 ## On real machines
 

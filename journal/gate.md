@@ -69,7 +69,25 @@ The next grant now leaves after half a period when one has just gone unanswered.
 The last row is the price of [short steps](ramp-steps.md#half-a-step), which on this fleet outweighs the shorter ramp.
 
 **Aborts after `clear`.** On 60 machines, ten aborts had come about 4 s after a `clear`. Here no phase of the 24 runs had any, the control included, and clocks were within 1.9 ms while the horizon lifted.
-So they were not reproduced, and these cores had room. Four seconds is about when lifting ends, and the load then rises from 0.57 to 1 within the last 40 ms of a short ramp. That is a guess at their cause.
+So they were not reproduced, and these cores had room. Four seconds is about when lifting ends, and the load then rises from 0.57 to 1 within the last 40 ms of a short ramp. That was a guess at their cause.
+Sixty real machines later had no abort in the 10 s after any of six `clear`s, and 18 aborts and an election in a control of 45 s. So the first ten were most likely those machines' own.
 
 **A higher rate for a plain stop.** Pacing by the measured jitter, without the period, took the far fleet from 0.57 to 0.64 in one run each. Skew rose from 0.8 to 3.0 ms and CPU by 12%, and the simulated machines gained at most 0.005, so it was reverted.
-Hosts that promise their ceiling were not built. The next grant may be lost, so the ceiling would still rise by at most 14 ms a round, which is 0.82 on that fleet.
+[Promises](promises.md) did better.
+
+## Senders inside the fleet
+
+Such a sender's deadlines and locks run through the wait. No slower clock hides it on a far fleet, since the first 350 ms cannot be changed.
+
+| Option | Result |
+|---|---|
+| Never make it wait | Its hit is captured where the user asked for a stop, each time. Not built. |
+| A standby phase, with the lead built and a ceiling 400 ms ahead | The wait is still about 200 ms, every host has 40 rounds a second, and each lost host stops the fleet for 2.4 s. Worked out, not built. |
+| **Remember the tags that callers in the fleet have added, and stay engaged for those** | Chosen. It costs a comparison, and the clock's rate while such a stop waits. The very first request with a tag still waits. |
+
+Stops with `--header` or `--query` were not gated for the same reason. A header may first match in the middle of a chain, or on a hundred requests a second, and nothing says so beforehand.
+
+## What a hundred waiting stops cost
+
+They seemed to cost 40 ms of CPU a second. A profile of that phase gave 56 ms to the reader, which was still indexing the builds of the run's first breakpoint, and 4 to 5 to each agent, against 22 for all daemons with nothing armed.
+So it was no cost of waiting. Setting and clearing them took 65 to 90 ms a second in marking the gates, since each member worked out every key afresh. The keys are now worked out once for each change.

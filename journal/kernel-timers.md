@@ -78,6 +78,7 @@ so no read pays for a test. An exec keeps the setting, so the start routine asks
 The guard could run from the freeze, but it watches the clock instead, ten times a second. So a stop
 never waits for it, a restarted agent needs no special case, and a clock that only crawls is covered.
 A scan takes 10 ms for 1,000 sockets, and scans are held to a tenth of a core.
+On sixty machines under the brake they took 2 to 6% of a core on each host, about three times as much as the clock's rounds. So a clock that still has an eighth of its rate is now scanned with a fiftieth of a core. That was not measured again.
 
 The kernel counts `TCP_USER_TIMEOUT` from the first probe of a closed window, pause included. Putting
 it back at the resume would abort the connection at the next probe. So it goes back once the data has

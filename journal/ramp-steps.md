@@ -99,3 +99,22 @@ racing to its old ceiling: 8 ms in the 15 after its thaw. Catching up is now as 
 
 The joint simulation has two seeds in 2,000 with a silence over 50 ms, both with two faults. In one, an agent hangs just as a pause lapses. In the other, a coordinator with an empty
 disk engages without a host whose agent has been down for over 10 s.
+
+## What the long runs found
+
+The runs of 60 moments and 2,000 seeds had not been made on the code above. They failed twelve times. A run of the outside checker added the last row.
+
+| Failure | Cause | Mended by |
+|---|---|---|
+| 15.3 ms with a starved agent | The grant that sends the others to the middle left just as the gap reached its limit. | It leaves 25 ms sooner. |
+| A silence of 50 ms when a far fleet lost a host while engaging, in four seeds | Lifting first shortened the ramp, and then had to begin it 1.5 s after the lost host's. | A silent host sends the others to the middle at once. That could pass the lead, which one more seed showed. |
+| The same when the coordinator's wall clock was stepped | A host on a lopsided link changed its estimate of real time by half a round trip. | It ignores the scatter that a step causes. |
+| The same with a far host that was wrong about real time by 40 to 150 ms, in three seeds | The others stopped dead at the booked ceiling, while it ran on for that long. | Clocks halve their rate five times before that ceiling. Engaging takes 2 to 10% longer there. |
+| 16.6 ms with two stalls, in two seeds | One host was ahead on an old ramp, and another had come back behind the new one. | The distance of two plans now includes a clock that changes over between them. |
+| 600 ms, with a host cut off during another's stall in a pause | The first host's return allowed a step of 1.2 s, which the second never took. | No long step is taken while a host is away. It is 7 ms now. |
+
+## The time to engage
+
+On 56 busy machines, twelve seeds took 1.45 to 2.1 s, where 86 rounds are 1.15. In seven, the short booking ran out and the ramp was begun afresh. It is now used only if no trial round was slow, which gives 1.45 to 1.8 s.
+Sending directly to every host while engaging gave 1.5 to 1.65 s there, and was 3% slower on idle machines. It was not kept. Sixty real machines had taken 1.85 s, and 2.7 s when overloaded.
+A first stop in 0.3 s on such a fleet would need a lead of under half a second, so that a young pause would not outlast a restarted agent.
