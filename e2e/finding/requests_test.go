@@ -173,3 +173,18 @@ func TestRecoveredPanicOfAHandler(t *testing.T) {
 		t.Errorf("afterwards the status is %d", status)
 	}
 }
+
+func TestUnreadHitsOfATraceBreakpointHaveItsTrace(t *testing.T) {
+	f := start(t)
+	id := set(f.Admin, "main.leaf", "--capture", "--trace", wanted)
+	const passes = 40
+	f.withoutAgent(func() {
+		for range passes {
+			f.send("/here/a", "Traceparent", parent(wanted))
+		}
+	})
+	rig.Until(t, "all are listed", func() bool { return len(rig.Ask[api.HitList](f.Admin, "hits", "--breakpoint", id).Hits) == passes })
+	if hits := rig.Ask[api.HitList](f.Admin, "hits", "--trace", wanted).Hits; len(hits) != passes {
+		t.Errorf("%d of %d hits have the trace", len(hits), passes)
+	}
+}

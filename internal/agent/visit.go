@@ -139,6 +139,7 @@ func (v *visit) run() {
 			a.gate.Saw(v.intent.GateKey()) // if it should have stopped the fleet, its next pass can
 			v.Release()
 			v.record = v.finalRecord()
+			v.record.Trace = cmp.Or(v.record.Trace, v.intent.Trace) // even an unread hit has passed that test
 			a.list(v)
 			return
 		case pass.ListUndecided:
