@@ -157,6 +157,7 @@ func (d *Driver) End() error {
 	d.flood()
 	d.rest()
 	d.record.Write(record.Event{Milestone: record.End})
+	d.counter.ask(record.Intent{}, "status") // it says what has slowed the clock, if anything has
 	cleared := d.counter.clearAll()
 	time.Sleep(3 * time.Second)
 	if !cleared || !d.counter.listHits() {

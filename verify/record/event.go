@@ -162,9 +162,18 @@ type Reply struct {
 	Kept        *Hit         `json:"kept,omitempty"`
 	Unreached   []string     `json:"unreached,omitempty"` // the hosts that are not known to have a new breakpoint
 	Notice      string       `json:"notice,omitempty"`
+	Costs       []Cost       `json:"costs,omitempty"`
 	Steps       []Hit        `json:"steps,omitempty"`
 	Requests    []Request    `json:"requests,omitempty"`
 	Unlisted    []Unlisted   `json:"unlisted,omitempty"`
+}
+
+// A Cost is something that has slowed the clock. It is recorded to explain a violation, and is not judged.
+type Cost struct {
+	Kind   string `json:"kind"`
+	Host   string `json:"host,omitempty"`
+	Reason string `json:"reason,omitempty"`
+	Now    bool   `json:"now,omitempty"`
 }
 
 // Request is an entry of `lull requests`.
