@@ -17,6 +17,11 @@ var stormRecord = flag.String("storm", "", "the `folder` that verify storm --kee
 
 // stormForgeries has some for each check, or part of one, that needs a wide layout.
 var stormForgeries = map[string]map[string]forgery{
+	"bursts": {"a hot line's lost hit": lastHits(func(hits []record.Hit) []record.Hit {
+		return slices.DeleteFunc(hits, func(h record.Hit) bool {
+			return strings.HasPrefix(h.Process, layout.Burst) && strings.HasSuffix(h.ID, "-2222")
+		})
+	})},
 	"links": {
 		"stacks that end at the queue":   endStacks(layout.Sorter),
 		"stacks that end at the channel": endStacks(layout.Packer),
@@ -50,6 +55,7 @@ var stormForgeries = map[string]map[string]forgery{
 		"a request in the wrong process":        requests(func(r *record.Request) { r.Process = "gate4" }),
 		"a request with another's tag":          requests(func(r *record.Request) { r.Tag = tally.Tag }),
 		"an age that counts pauses":             requests(func(r *record.Request) { r.AgeMS += 1000 }),
+		"a snapshot of another request":         commands(func(c *record.Command) { c.Reply.Value = "7" }),
 		"a request that has long ended": commands(func(c *record.Command) {
 			c.Reply.Requests = append(c.Reply.Requests, record.Request{Operation: "POST /1000000001001"})
 		}),

@@ -151,6 +151,7 @@ var checks = []promise{
 
 // wideChecks need a wide layout.
 var wideChecks = []promise{
+	{"bursts", true, (*run).checkBursts},
 	{"links", true, (*run).checkLinks},
 	{"gated", true, (*run).checkGated},
 	{"requests", true, (*run).checkRequests},

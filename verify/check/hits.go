@@ -135,7 +135,7 @@ func (r *run) ledgers() map[ledgerKey]*ledger {
 		}
 	}
 	for _, hit := range hits {
-		if b := byID[hit.Breakpoint]; b != nil {
+		if b := byID[hit.Breakpoint]; b != nil && b.Group != layout.Burst { // checkBursts counts those
 			l := of(b, hit.Process)
 			l.hits++
 			if hit.LetGo {

@@ -2,7 +2,7 @@ package check
 
 import (
 	"fmt"
-	"strconv"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,16 +40,32 @@ func (r *run) checkRequests(f *finding) {
 			}
 		}
 	}
-	f.Summary = fmt.Sprintf("%d lingering requests were found at their place", found)
+	f.Summary = fmt.Sprintf("%d lingering requests were found at their place, and %d in snapshots", found, r.checkTaken(f, lingering))
+}
+
+// checkTaken wants the snapshot of a lingering request to show that request: whole, unless something has failed.
+func (r *run) checkTaken(f *finding, lingering map[uint64]*pass) (taken int) {
+	for _, e := range r.answered("stack") {
+		c := e.Command
+		if c.Lingerer == 0 {
+			continue
+		}
+		taken++
+		p, shown, tickets := lingering[c.Lingerer], hops(c.Reply.Frames), addTickets(nil, c.Reply)
+		if p == nil || !slices.Equal(tickets, []uint64{c.Lingerer}) || !follows(c.Reply.Frames, p.trail, false) || slices.ContainsFunc(shown, isGap) && !r.struck(p.from, e.At, failure) {
+			f.violate(e.At, "the snapshot %s of ticket %d shows %v with the tickets %v", c.About.ID, c.Lingerer, shown, tickets)
+		}
+	}
+	return taken
 }
 
 // listedRequests judges each entry of one answer whose path names its ticket, and returns them by ticket.
 func (r *run) listedRequests(f *finding, e record.Event, inFlight map[uint64]span) map[uint64]record.Request {
 	listed := map[uint64]record.Request{}
 	for _, entry := range e.Command.Reply.Requests {
-		ticket, err := strconv.ParseUint(strings.TrimPrefix(entry.Operation, "POST /"), 10, 64)
+		ticket, named := entry.Ticket()
 		life, answered := inFlight[ticket]
-		if err != nil || !answered {
+		if !named || !answered {
 			continue
 		}
 		f.Checked++

@@ -115,7 +115,7 @@ func (r *run) checkCommands(f *finding) {
 		case c.User == record.Revoked: // checkRevoked wants it refused
 		case r.stepsOnAHold(e):
 			held++
-		case r.struck(c.Sent, e.At, mayRefuse) && c.Exit > 0, r.readsLostSnapshot(e):
+		case r.struck(c.Sent, e.At, mayRefuse) && c.Exit > 0, r.readsLostSnapshot(e), r.wide && c.Exit > 0 && c.About != nil && c.About.LetGo:
 			excused++
 		default:
 			f.violate(e.At, "%s's %v failed: %s", c.User, c.Args, c.Error)

@@ -36,7 +36,8 @@ func (r *run) checkTimes(f *finding) {
 		lostPower := slices.ContainsFunc(r.faults, func(e record.Event) bool { // a host may take hits with it that were counted
 			return e.Fault.Effect == record.PowerLoss && b.possible.from <= e.At.Add(slack) && e.At.Add(-5*slack) <= spent
 		})
-		if n := hits[b.id]; n > b.Times || n < min(b.Times, len(passes)) && !lostPower {
+		lostCopy := unforked[b.id] > 0 && r.struck(b.possible.from, b.possible.to, failure) // it was not armed while that copy was storing
+		if n := hits[b.id]; n > b.Times || n < min(b.Times, len(passes)) && !lostPower && !lostCopy {
 			f.violate(b.certain.from, "breakpoint %d has %d hits, for the first %d of at least %d passes", b.id, n, b.Times, len(passes))
 		}
 		for _, set := range r.answered("break") { // a record's hit is listed, and its breakpoint spent, once it has ended

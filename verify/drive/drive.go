@@ -85,7 +85,7 @@ func (d *Driver) Arm() error {
 		if !ok {
 			return fmt.Errorf("cannot set a logpoint in %s; the driver's record has the error", w.Group)
 		}
-		if !w.Tagged && w.Pick == "" {
+		if !w.Tagged && w.Pick == "" && w.Group != layout.Burst {
 			d.lasting = append(d.lasting, id)
 		}
 	}

@@ -45,6 +45,7 @@ var plays = map[record.Moment]func(*take){
 	record.InStart:        (*take).startMembers,
 	record.InGate:         (*take).visit,
 	record.InLink:         (*take).stopBeyondQueue,
+	record.InBurst:        (*take).burst,
 }
 
 // Play may be called during Work. The stopper and the pauser leave their rounds for it; the others work on.

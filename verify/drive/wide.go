@@ -5,9 +5,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/verify/layout"
 	"lull.example/lull/verify/record"
 	"lull.example/lull/verify/tally"
@@ -25,6 +28,7 @@ func wideWatches() []record.Watch {
 		{Group: layout.Sorter, Modulus: 1}, {Group: layout.Packer, Modulus: 1}, {Group: layout.Ledger, Modulus: 1},
 		{Group: layout.Sorter, Modulus: tally.TaggedEvery, Tagged: true},
 		{Group: layout.Ledger, Modulus: tally.TaggedEvery, Tagged: true},
+		{Group: layout.Burst, Modulus: 1}, {Group: layout.Burst, Modulus: 1, Every: 100},
 		picked(layout.Store, "--header", tally.ByHeader),
 		picked(layout.Router, "--query", tally.ByQuery),
 		picked(layout.Gate, "--baggage", tally.ByBaggage),
@@ -72,8 +76,35 @@ func (u *user) readSteps(hit record.Hit) {
 }
 
 func (d *Driver) lookRound(ctx context.Context, random *rand.Rand) {
-	d.onlooker.ask(record.Intent{}, "requests", "--all")
+	u := d.onlooker
+	list, _ := u.ask(record.Intent{}, "requests", "--all")
+	i := slices.IndexFunc(list.Requests, func(r record.Request) bool {
+		return strings.HasSuffix(r.Function, tally.LingerFunction) && r.AgeMS < tally.Lingering.Milliseconds()/4
+	})
+	if i >= 0 && random.IntN(4) == 0 {
+		u.snapshotRequest(list.Requests[i])
+	}
 	idle(ctx, random, 300*time.Millisecond, time.Second)
+}
+
+func (u *user) snapshotRequest(request record.Request) {
+	ticket, named := request.Ticket()
+	if !named {
+		return
+	}
+	if taken, ok := u.ask(record.Intent{}, "snapshot", "--request", request.ID); ok {
+		u.ask(record.Intent{About: taken.Hit, Again: true, Lingerer: ticket}, "stack", "--locals", "--hit", taken.Hit.ID)
+	}
+}
+
+// burst has one member on the host that is struck, and one on the first host, so that they share a count.
+func (t *take) burst() {
+	var all sync.WaitGroup
+	t.strikeWithin(1500*time.Millisecond, t.Host)
+	for host, agent := range map[int]fleettest.Client{t.Host: t.Agent, 0: t.Config.Host} {
+		all.Go(func() { t.start(agent, layout.Member(layout.Burst, t.Layout.Hosts[host], int(t.started.Add(1)))) })
+	}
+	all.Wait()
 }
 
 // stopBeyondQueue passes over the first stops, whose messages may have been sent before the breakpoint was set.

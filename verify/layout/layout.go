@@ -28,6 +28,7 @@ const (
 	Sorter = "sorter"
 	Packer = "packer"
 	Ledger = "ledger"
+	Burst  = "burst"
 )
 
 // Ports, the same on every host.

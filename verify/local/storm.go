@@ -38,7 +38,7 @@ type blow struct {
 }
 
 // stormMoments has the new moments twice. The empty one is no moment: the fault strikes whatever is going on.
-var stormMoments = slices.Concat(record.Moments, []record.Moment{record.InGate, record.InGate, record.InLink, record.InLink, "", "", "", ""})
+var stormMoments = slices.Concat(record.Moments, []record.Moment{record.InGate, record.InGate, record.InLink, record.InLink, record.InBurst, record.InBurst, "", "", "", ""})
 
 func (r *run) prepareStorm(config *fleettest.Config) error {
 	config.Proxies, config.GroupByPort, config.Coordinators = false, true, 3

@@ -2,7 +2,11 @@
 // own, so that the records of many machines are merged by copying them into one folder.
 package record
 
-import "time"
+import (
+	"strconv"
+	"strings"
+	"time"
+)
 
 // A Time is real time in nanoseconds since the Unix epoch, on the machine that read it.
 type Time int64
@@ -41,11 +45,12 @@ type Milestone string
 
 // Only what happens between Begin and End is judged.
 const (
-	Steady Milestone = "steady" // a client has had a run of answers
-	Wide   Milestone = "wide"   // the run has a wide layout, and its engineers
-	Begin  Milestone = "begin"
-	Rest   Milestone = "rest" // from here on only logpoints are set, and lull has had time to settle
-	End    Milestone = "end"
+	Steady    Milestone = "steady"     // a client has had a run of answers
+	Wide      Milestone = "wide"       // the run has a wide layout, and its engineers
+	BurstOver Milestone = "burst-over" // a member has made all of its passes
+	Begin     Milestone = "begin"
+	Rest      Milestone = "rest" // from here on only logpoints are set, and lull has had time to settle
+	End       Milestone = "end"
 )
 
 // Start is the first event of each file, and says whose the others are.
@@ -133,11 +138,12 @@ const Revoked = "revoked"
 
 // Intent is what the user knew when sending a command.
 type Intent struct {
-	Watch   *Watch `json:"watch,omitempty"`   // for break
-	About   *Hit   `json:"about,omitempty"`   // for stack, print and steps
-	Stepped bool   `json:"stepped,omitempty"` // the request has left the hit
-	Late    bool   `json:"late,omitempty"`    // for a continue that names a stop before About's, and the status after it
-	Again   bool   `json:"again,omitempty"`   // for a stack that was read before, and is now a recording
+	Watch    *Watch `json:"watch,omitempty"`    // for break
+	About    *Hit   `json:"about,omitempty"`    // for stack, print and steps
+	Stepped  bool   `json:"stepped,omitempty"`  // the request has left the hit
+	Late     bool   `json:"late,omitempty"`     // for a continue that names a stop before About's, and the status after it
+	Again    bool   `json:"again,omitempty"`    // for a stack that was read before, and is now a recording
+	Lingerer uint64 `json:"lingerer,omitempty"` // the ticket for which a stack's snapshot was taken
 }
 
 // A Watch says which passes a breakpoint is for: those in Group with ticket%Modulus == Remainder.
@@ -178,11 +184,18 @@ type Cost struct {
 
 // Request is an entry of `lull requests`.
 type Request struct {
+	ID        string `json:"id"`
 	Operation string `json:"operation"`
 	Process   string `json:"process"`
 	Function  string `json:"function"`
 	Tag       string `json:"tag,omitempty"`
 	AgeMS     int64  `json:"age_ms"`
+}
+
+// Ticket returns the ticket in the request's path. A call whose first service could not be read has none.
+func (r Request) Ticket() (uint64, bool) {
+	ticket, err := strconv.ParseUint(strings.TrimPrefix(r.Operation, "POST /"), 10, 64)
+	return ticket, err == nil
 }
 
 // Unlisted is a host or a process that `lull requests` could not read.
@@ -270,8 +283,9 @@ const (
 	InStart        Moment = "start"        // of members, while breakpoints are set for them
 
 	// These need a wide layout.
-	InGate Moment = "gate" // a request is on its way to a stop with --mine
-	InLink Moment = "link" // a stop beyond the queue is read
+	InGate  Moment = "gate"  // a request is on its way to a stop with --mine
+	InLink  Moment = "link"  // a stop beyond the queue is read
+	InBurst Moment = "burst" // members pass logpoints thousands of times a second
 )
 
 // Moments lists those that any layout has.

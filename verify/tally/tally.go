@@ -9,6 +9,7 @@ import (
 	"log"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"lull.example/lull/verify/layout"
 	"lull.example/lull/verify/record"
@@ -102,6 +103,9 @@ func run(l layout.Layout, member layout.Service, queue Queue) error {
 		return runPacker(s)
 	case layout.Ledger:
 		return runLedger(s)
+	case layout.Burst:
+		s.burst()
+		return nil
 	case layout.Late:
 		s.pass(uint64(s.Number)*WatchedEvery, []string{s.Name})
 		return nil
@@ -123,6 +127,19 @@ func (s *service) pass(ticket uint64, trail []string) {
 	s.record.Write(record.Event{Pass: &record.Pass{Ticket: ticket, Trail: trail}})
 	checkpoint(ticket)
 	s.record.Write(record.Event{Pass: &record.Pass{Ticket: ticket, Done: true}})
+}
+
+// BurstPasses is how often a member of the group Burst runs the watched line. Its ring has room for them all while its agent is away.
+const BurstPasses = 4000
+
+// burst passes far more quickly than a host may read.
+func (s *service) burst() {
+	for pass := range uint64(BurstPasses) {
+		if checkpoint(pass); pass%50 == 0 {
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+	s.record.Write(record.Event{Milestone: record.BurstOver})
 }
 
 // ReaderCondition always holds, but joins strings, which a process cannot do in a trap.
