@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"time"
@@ -128,7 +129,7 @@ func (r *run) ledgers() map[ledgerKey]*ledger {
 				of(b, p.process).possible++
 			}
 			late := slices.Contains(b.unreached, names[p.host]) && r.struck(b.certain.from, b.certain.from, failure) && r.mayBeUnarmed(p, b)
-			if p.from > b.certain.from.Add(slack) && p.to < b.certain.to.Add(-slack) && !late && !r.diedWith(p) {
+			if p.from > b.certain.from.Add(slack) && p.to < b.certain.to.Add(-slack) && !late && !r.diedWith(p) && !r.destroyedUnsent(p) {
 				l := of(b, p.process)
 				l.due = append(l.due, p)
 			}
@@ -163,6 +164,23 @@ func (r *run) mayBeUnarmed(p *pass, b *breakpoint) bool {
 func (r *run) diedWith(p *pass) bool {
 	return slices.ContainsFunc(r.faults, func(e record.Event) bool {
 		return kills(p.host)(e.Fault) && e.At.Add(-5*slack) <= p.to && p.from <= e.At.Add(5*slack)
+	})
+}
+
+// destroyedUnsent reports whether a pass's host was destroyed while another failure kept it from the coordinator, and `lull hits` says so.
+func (r *run) destroyedUnsent(p *pass) bool {
+	return slices.ContainsFunc(r.faults, func(e record.Event) bool {
+		if e.Fault.Destroys == "" || !kills(p.host)(e.Fault) || e.At < p.from {
+			return false
+		}
+		cutOff := slices.ContainsFunc(r.faults, func(other record.Event) bool {
+			return other.Fault != e.Fault && failure(other.Fault) && other.At.Add(-slack) <= p.to && e.At <= other.At.Add(other.Fault.For+recovery/3)
+		})
+		if !cutOff {
+			return false
+		}
+		lists := r.answered("hits")
+		return regexp.MustCompile(`\b` + e.Fault.Destroys + `\b`).MatchString(fmt.Sprint(lists[len(lists)-1].Command.Reply.Notes))
 	})
 }
 

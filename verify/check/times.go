@@ -55,7 +55,7 @@ func (r *run) checkTimes(f *finding) {
 	}
 }
 
-// unforked counts, by breakpoint, the passes that say why they got no snapshot. The manual allows that in a failure and on a busy host.
+// unforked counts, by breakpoint, the passes that say why they got no whole snapshot. The manual allows that in a failure and on a busy host.
 // Only a wide run is given that excuse, since the others take few snapshots.
 func (r *run) unforked(f *finding) map[int]int {
 	counts, busy := map[int]int{}, 0
@@ -63,7 +63,7 @@ func (r *run) unforked(f *finding) map[int]int {
 		return counts
 	}
 	for _, hit := range r.listings(func(record.Time, []record.Hit) {}) {
-		if hit.LetGo && strings.Contains(hit.Note, "no snapshot") {
+		if hit.LetGo && (strings.Contains(hit.Note, "no snapshot") || strings.Contains(hit.Note, "the breakpoint stays")) {
 			counts[hit.Breakpoint]++
 			busy += strings.Count(hit.Note, "too busy")
 		}

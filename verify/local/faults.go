@@ -155,11 +155,15 @@ func (s scene) strike(name string, moment record.Moment) error {
 
 // suffer strikes with a fault, and notes it in the record.
 func (s scene) suffer(name string, f fault, moment record.Moment) error {
-	began := record.Now()
+	began, host := record.Now(), s.host()
 	err := f.strike(s)
+	destroyed := ""
+	if s.host() != host && f.effect == record.PowerLoss {
+		destroyed = host.Name
+	}
 	s.notes.Write(record.Event{At: began, Fault: &record.Fault{
 		Name: name, Effect: f.effect, Hosts: []string{s.layout.Hosts[s.victim]}, For: record.Now().Sub(began),
-		Moment: moment,
+		Moment: moment, Destroys: destroyed,
 	}})
 	return err
 }

@@ -169,6 +169,7 @@ type Reply struct {
 	Unreached   []string     `json:"unreached,omitempty"` // the hosts that are not known to have a new breakpoint
 	Notice      string       `json:"notice,omitempty"`
 	Costs       []Cost       `json:"costs,omitempty"`
+	Notes       []string     `json:"notes,omitempty"` // of lull hits, about hosts whose hits may be missing
 	Steps       []Hit        `json:"steps,omitempty"`
 	Requests    []Request    `json:"requests,omitempty"`
 	Unlisted    []Unlisted   `json:"unlisted,omitempty"`
@@ -257,6 +258,7 @@ type Fault struct {
 	Hosts          []string
 	For            time.Duration
 	Moment         Moment `json:",omitempty"` // at which it was aimed
+	Destroys       string `json:",omitempty"` // lull's name for a host that never returns
 	LosesSnapshots bool   `json:",omitempty"` // the coordinator's disk does not survive it
 }
 
