@@ -21,7 +21,9 @@ func (r *run) isVisit(p *pass) bool { return r.starts[p.trail[0]].Group == layou
 func (r *run) checkLinks(f *finding) {
 	tickets, set, whole := r.tickets(), map[int]record.Time{}, map[string]int{}
 	for _, b := range r.breakpoints() {
-		set[b.id] = b.certain.from
+		if set[b.id] = b.certain.from; len(b.unreached) > 0 {
+			set[b.id] = never
+		}
 	}
 	for _, e := range r.answered("stack") {
 		c := e.Command
@@ -43,7 +45,7 @@ func (r *run) checkLinks(f *finding) {
 		case gap < 0 || gap >= len(p.trail)-gate:
 			whole[p.group+" "+c.About.Kind]++
 		case shown[gap] != "(untraced)" && shown[gap] != "(returned)": // checkStacks judges the others
-		case !r.struck(sent.from, e.At, failure):
+		case !r.struck(sent.from, e.At, failure), shown[gap] == "(untraced)" && !r.struck(sent.from.Add(recovery), e.At, harmsServices):
 			f.violate(p.from, "%s %s shows %v; the mail came by %v", c.About.Kind, c.About.ID, shown, p.trail)
 		}
 	}
@@ -66,7 +68,7 @@ func (r *run) checkGated(f *finding) {
 		switch {
 		case len(own) == 1 && own[0].Kind == "stop" && v.Error == "":
 			stops++
-		case r.struck(v.Sent, b.certain.to, harmsServices): // checkHits judges a pass that did come
+		case (len(own) == 0 || v.Error != "") && r.struck(v.Sent, b.certain.to, harmsServices): // checkHits judges a pass that did come
 		case v.Error != "":
 			f.violate(v.Sent, "the request for breakpoint %d failed: %s", b.id, v.Error)
 		case len(own) != 1 && len(b.unreached) == 0, !r.struck(v.Sent, b.certain.to, failure), len(own) == 1 && own[0].Note == "":
