@@ -57,7 +57,9 @@ var stormForgeries = map[string]map[string]forgery{
 		"an age that counts pauses":             requests(func(r *record.Request) { r.AgeMS += 1000 }),
 		"a snapshot of another request":         commands(func(c *record.Command) { c.Reply.Value = "7" }),
 		"a request that has long ended": commands(func(c *record.Command) {
-			c.Reply.Requests = append(c.Reply.Requests, record.Request{Operation: "POST /1000000001001"})
+			for _, ticket := range []string{"1000000000401", "1000000002001", "1000000004001"} { // a fault may have failed some
+				c.Reply.Requests = append(c.Reply.Requests, record.Request{Operation: "POST /" + ticket})
+			}
 		}),
 	},
 	"skew-failing": {"a clock far ahead": clocks(func(c *record.Clock) { c.Behind = 2*check.PromisedSkew + time.Millisecond })},

@@ -62,8 +62,12 @@ func (r *run) unforked(f *finding) map[int]int {
 	if !r.wide {
 		return counts
 	}
+	copies := map[int]bool{}
+	for _, set := range r.answered("break") {
+		copies[set.Command.Reply.ID] = slices.Contains(set.Command.Args, "--snapshot") || slices.Contains(set.Command.Args, "--record")
+	}
 	for _, hit := range r.listings(func(record.Time, []record.Hit) {}) {
-		if hit.LetGo && (strings.Contains(hit.Note, "no snapshot") || strings.Contains(hit.Note, "the breakpoint stays")) {
+		if hit.LetGo && hit.Note != "" && copies[hit.Breakpoint] {
 			counts[hit.Breakpoint]++
 			busy += strings.Count(hit.Note, "too busy")
 		}

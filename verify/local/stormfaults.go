@@ -3,9 +3,7 @@ package local
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -18,23 +16,25 @@ import (
 
 // stormFaults are those that a storm draws. "Coordinator" in a name is the one that leads.
 var stormFaults = map[string]fault{
-	"kill-coordinator":         {record.Coordinator, func(s scene) error { return s.bounce(s.leader, keepDisk) }},
-	"end-coordinator":          {record.Coordinator, func(s scene) error { fleettest.Stop(s.leader.Process); return s.bounce(s.leader, keepDisk) }},
-	"stop-coordinator":         {record.Coordinator, func(s scene) error { return s.suspend(s.leader.Pid, s.length()) }},
-	"kill-two-coordinators":    {record.Coordinator, scene.loseQuorum},
-	"old-disk-coordinator":     {record.Coordinator, func(s scene) error { return s.bounce(s.leader, s.oldDisk) }},
-	"empty-disk-coordinator":   {record.Coordinator, func(s scene) error { return s.bounce(s.leader, blankDisk) }},
-	"damaged-disk-coordinator": {record.Coordinator, func(s scene) error { return s.bounce(s.leader, s.damagedDisk) }},
-	"old-disk-follower":        {record.Daemon, func(s scene) error { return s.bounce(s.follower(), s.oldDisk) }},
-	"empty-disk-follower":      {record.Daemon, func(s scene) error { return s.bounce(s.follower(), blankDisk) }},
-	"full-coordinator":         {record.Daemon, func(s scene) error { return s.fill(s.leader) }},
-	"full-follower":            {record.Daemon, func(s scene) error { return s.fill(s.follower()) }},
-	"stalled-coordinator":      {record.Daemon, func(s scene) error { return s.stall(s.leader) }},
-	"stalled-follower":         {record.Daemon, func(s scene) error { return s.stall(s.follower()) }},
-	"cut-coordinator":          {record.Coordinator, func(s scene) error { return s.block(s.leader, s.daemons(), everything) }},
-	"split-coordinators":       {record.Daemon, func(s scene) error { return s.block(s.leader, s.fleet.Coordinators, everything) }},
-	"kill-readers":             {record.Reader, scene.killReaders},
-	"stop-readers":             {record.Reader, scene.stopReaders},
+	"kill-coordinator":           {record.Coordinator, func(s scene) error { return s.bounce(s.leader, keepDisk) }},
+	"end-coordinator":            {record.Coordinator, func(s scene) error { fleettest.Stop(s.leader.Process); return s.bounce(s.leader, keepDisk) }},
+	"stop-coordinator":           {record.Coordinator, func(s scene) error { return s.suspend(s.leader.Pid, s.length()) }},
+	"kill-two-coordinators":      {record.Coordinator, scene.loseQuorum},
+	"power-cut-coordinator":      {record.Coordinator, func(s scene) error { return s.cutPower(s.leader) }},
+	"power-cut-all-coordinators": {record.Coordinator, func(s scene) error { return s.cutPower(s.fleet.Coordinators...) }},
+	"old-disk-coordinator":       {record.Coordinator, func(s scene) error { return s.bounce(s.leader, s.oldDisk) }},
+	"empty-disk-coordinator":     {record.Coordinator, func(s scene) error { return s.bounce(s.leader, blankDisk) }},
+	"damaged-disk-coordinator":   {record.Coordinator, func(s scene) error { return s.bounce(s.leader, s.damagedDisk) }},
+	"old-disk-follower":          {record.Daemon, func(s scene) error { return s.bounce(s.follower(), s.oldDisk) }},
+	"empty-disk-follower":        {record.Daemon, func(s scene) error { return s.bounce(s.follower(), blankDisk) }},
+	"full-coordinator":           {record.Daemon, func(s scene) error { return s.fill(s.leader) }},
+	"full-follower":              {record.Daemon, func(s scene) error { return s.fill(s.follower()) }},
+	"stalled-coordinator":        {record.Daemon, func(s scene) error { return s.stall(s.leader) }},
+	"stalled-follower":           {record.Daemon, func(s scene) error { return s.stall(s.follower()) }},
+	"cut-coordinator":            {record.Coordinator, func(s scene) error { return s.block(s.leader, s.daemons(), everything) }},
+	"split-coordinators":         {record.Daemon, func(s scene) error { return s.block(s.leader, s.fleet.Coordinators, everything) }},
+	"kill-readers":               {record.Reader, scene.killReaders},
+	"stop-readers":               {record.Reader, scene.stopReaders},
 
 	"kill-agent":       {record.Daemon, func(s scene) error { return s.signalAgent(s.host(), syscall.SIGKILL) }},
 	"stop-agent":       {record.Daemon, func(s scene) error { return s.signalAgent(s.host(), syscall.SIGSTOP) }},
@@ -122,31 +122,4 @@ func (s scene) destroy() error {
 	}
 	s.starting.Unlock()
 	return cmp.Or(err, fleettest.Sleep(s.ctx, time.Second), s.launch(s.victim))
-}
-
-// mountDisk gives a coordinator's home a file system of its own, which can fill and stall.
-func (r *run) mountDisk(name string) error {
-	const script = `truncate -s 3G "$0.disk"; mkfs.ext4 -q -m 0 "$0.disk"; mkdir "$0"; mount -o loop,discard "$0.disk" "$0"; rm "$0.disk"; chmod 700 "$0"`
-	return shell(script, filepath.Join(r.Dir, name))
-}
-
-func (s scene) fill(c *fleettest.Daemon) error {
-	const script = `mountpoint -q "$0"; fallocate -l 3G "$0/filler" || cat /dev/zero >>"$0/filler" || true`
-	return errors.Join(shell(script, c.Home), s.wait(), s.wait(), os.Remove(filepath.Join(c.Home, "filler")))
-}
-
-// stall makes every write to a coordinator's disk hang.
-func (s scene) stall(c *fleettest.Daemon) error {
-	if err := shell(`mountpoint -q "$0"; fsfreeze --freeze "$0"`, c.Home); err != nil {
-		return err
-	}
-	return errors.Join(s.wait(), s.wait(), shell(`fsfreeze --unfreeze "$0"`, c.Home))
-}
-
-// shell runs a script with one argument, as $0. The script ends at its first failure.
-func shell(script, argument string) error {
-	if output, err := exec.Command("sh", "-ec", script, argument).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", script, err, output)
-	}
-	return nil
 }
