@@ -218,7 +218,22 @@ func (r *run) checkHits(f *finding) {
 			}
 		}
 	}
-	f.Summary = fmt.Sprintf("%d were due by the lines' own counters; %d name their ticket", due, named)
+	f.Summary = fmt.Sprintf("%d were due by the lines' own counters; %d name their ticket; undecided: %v", due, named, r.undecided())
+}
+
+// undecided counts the last list's undecided entries by breakpoint and reason. They explain a missing hit, and do not excuse it.
+func (r *run) undecided() map[string]int {
+	counts := map[string]int{}
+	for _, e := range slices.Backward(r.answered("hits")) {
+		if len(e.Command.Args) > 1 {
+			continue
+		}
+		for _, pass := range e.Command.Reply.Undecided {
+			counts[fmt.Sprint(pass.Breakpoint, " ", pass.Note)]++
+		}
+		break
+	}
+	return counts
 }
 
 // checkHitCounts wants a breakpoint that takes every nth pass to have that share of the whole fleet's.

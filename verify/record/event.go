@@ -169,6 +169,7 @@ type Reply struct {
 	Unreached   []string     `json:"unreached,omitempty"` // the hosts that are not known to have a new breakpoint
 	Notice      string       `json:"notice,omitempty"`
 	Costs       []Cost       `json:"costs,omitempty"`
+	Undecided   []Hit        `json:"undecided,omitempty"`
 	Notes       []string     `json:"notes,omitempty"` // of lull hits, about hosts whose hits may be missing
 	Steps       []Hit        `json:"steps,omitempty"`
 	Requests    []Request    `json:"requests,omitempty"`
