@@ -16,6 +16,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"golang.org/x/sys/unix"
 
 	"lull.example/fernhill/internal/record"
 )
@@ -48,6 +49,7 @@ func Main(group string, run func(context.Context, *Member) error) {
 	flag.Parse()
 	log.SetFlags(0)
 	log.SetPrefix(m.Name + ": ")
+	reserveDescriptors()
 
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGTERM, os.Interrupt)
@@ -66,6 +68,16 @@ func Main(group string, run func(context.Context, *Member) error) {
 	m.Record.Flush()
 	if err != nil && ctx.Err() == nil {
 		log.Fatal(err)
+	}
+}
+
+// reserveDescriptors grows the kernel's table of open files at once. Each growth blocks for 20 to 60 ms, and longer on
+// a busy machine. An etcd member would meet the first when it is 4 s old, in a fleet that already counts as steady.
+func reserveDescriptors() {
+	const highest = 4095
+	fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest)
+	if err == nil { // or else the limit on open files is lower
+		_ = unix.Close(fd)
 	}
 }
 
