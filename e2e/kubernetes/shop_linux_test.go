@@ -92,6 +92,7 @@ func TestShop(t *testing.T) {
 	c := install(t)
 	c.step("a label enrols a namespace", enrolShop)
 	c.step("a stack crosses Services", readStack)
+	c.step("a snapshot keeps within a pod's memory", takeSnapshots)
 	c.step("outsiders are named", nameOutsiders)
 	c.step("probes wait out a pause", probeInPause)
 	c.step("deletions, rollouts and drains wait out a pause", changeInPause)
@@ -164,6 +165,31 @@ func readStack(c cluster) {
 	c.lull("clear", "--all")
 	c.lull("continue")
 	c.expectNoHarm()
+}
+
+// A fork of the heavy service would come to take as much memory again, and the kernel would kill the service.
+func takeSnapshots(c cluster) {
+	snapshot := func(group, location, expression, want string) api.Breakpoint {
+		c.Helper()
+		b := decode[api.Breakpoint](c, c.lull("break", "--json", group, location, "--snapshot"))
+		c.await("a snapshot of "+group, func() bool { return len(c.hits(b.ID)) > 0 })
+		if got := c.lull("print", expression, "--hit", fmt.Sprint(c.hits(b.ID)[0].ID)); strings.TrimSpace(got) != want {
+			c.Errorf("%s is %s, want %s", expression, got, want)
+		}
+		return b
+	}
+	if snapshot("pricing", "main.price", "item", `"/order"`).Pause {
+		c.Error("a service with memory to spare was not forked")
+	}
+	pod := c.start("shop", workload{Name: "heavy", Env: "{name: HEAVY, value: '1'}", Probe: httpProbe})
+	c.await("the pod to join", func() bool { return c.isMember(pod.Name) })
+	if !snapshot("heavy", "main.restock", "stock[70<<20]", "7").Pause {
+		c.Error("a service with no memory to spare was forked")
+	}
+	c.lull("snapshot", "--group", "heavy")
+	c.lull("clear", "--all")
+	c.expectNoHarm()
+	c.remove("heavy")
 }
 
 func nameOutsiders(c cluster) {

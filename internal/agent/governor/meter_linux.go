@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/agent/brake"
@@ -108,7 +107,7 @@ func (m *HostMeter) isQueued(pid int) bool {
 // allowedCores returns how many cores this process may use, by its affinity and its quotas.
 func allowedCores() float64 {
 	cores := float64(proc.Cores)
-	for _, dir := range cgroupsOf(os.Getpid()) {
+	for _, dir := range proc.Cgroups(os.Getpid(), "cpu") {
 		cores = min(cores, quotaOf(dir))
 	}
 	return cores
@@ -116,7 +115,7 @@ func allowedCores() float64 {
 
 // ownQuotas returns the folders of this process's cgroups that have a quota.
 func ownQuotas() []string {
-	return slices.DeleteFunc(cgroupsOf(os.Getpid()), func(dir string) bool { return math.IsInf(quotaOf(dir), 1) })
+	return slices.DeleteFunc(proc.Cgroups(os.Getpid(), "cpu"), func(dir string) bool { return math.IsInf(quotaOf(dir), 1) })
 }
 
 // coreSeconds adds up the time of the cores that this process may run on, and counts them.
@@ -154,7 +153,7 @@ func usageOf(pid int) (u usage) {
 		_, _ = fmt.Sscan(string(text), &ran, &waited)
 		u.ran, u.waited = u.ran+ran, u.waited+waited
 	}
-	u.throttled = throttlesOf(cgroupsOf(pid))
+	u.throttled = throttlesOf(proc.Cgroups(pid, "cpu"))
 	return u
 }
 
@@ -167,27 +166,6 @@ func throttlesOf(cgroups []string) (throttles int) {
 		throttles += count
 	}
 	return throttles
-}
-
-// cgroupsOf returns the folders of all the cgroups that can limit a process's CPU, in either version.
-func cgroupsOf(pid int) (dirs []string) {
-	p, err := procfs.NewProc(pid)
-	if err != nil {
-		return nil
-	}
-	groups, _ := p.Cgroups() // with none, there is no limit
-	for _, group := range groups {
-		root := "/sys/fs/cgroup"
-		if slices.Contains(group.Controllers, "cpu") {
-			root += "/cpu"
-		} else if group.HierarchyID != 0 {
-			continue
-		}
-		for dir := path.Join(root, group.Path); strings.HasPrefix(dir, root); dir = path.Dir(dir) {
-			dirs = append(dirs, dir)
-		}
-	}
-	return dirs
 }
 
 // quotaOf returns the cores that a cgroup allows.

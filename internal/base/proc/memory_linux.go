@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -95,7 +94,6 @@ type memoryGroup struct{ limit, used int64 }
 
 // cgroupFiles says where one version of cgroups has those numbers.
 type cgroupFiles struct {
-	mount           string
 	limits          [][2]string // a file, and a label in it
 	used, idleCache string
 }
@@ -103,31 +101,22 @@ type cgroupFiles struct {
 var (
 	// In a container, only memory.stat shows the limits of the groups above.
 	cgroupV1 = cgroupFiles{
-		"sys/fs/cgroup/memory", [][2]string{{"memory.limit_in_bytes"}, {"memory.stat", "hierarchical_memory_limit "}},
+		[][2]string{{"memory.limit_in_bytes"}, {"memory.stat", "hierarchical_memory_limit "}},
 		"memory.usage_in_bytes", "total_inactive_file ",
 	}
 	// Past memory.high, the kernel stalls all the group's processes.
-	cgroupV2 = cgroupFiles{"sys/fs/cgroup", [][2]string{{"memory.max"}, {"memory.high"}}, "memory.current", "inactive_file "}
+	cgroupV2 = cgroupFiles{[][2]string{{"memory.max"}, {"memory.high"}}, "memory.current", "inactive_file "}
 )
 
-// memoryGroups returns a process's cgroups and those above them. A container may show its own as the root.
+// memoryGroups returns those that limit a process.
 func memoryGroups(root fs.FS, process string) (groups []memoryGroup) {
-	text, _ := fs.ReadFile(root, "proc/"+process+"/cgroup")
-	for line := range strings.Lines(string(text)) {
-		_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
-		controllers, group, _ := strings.Cut(rest, ":")
-		files := cgroupV2
-		if slices.Contains(strings.Split(controllers, ","), "memory") {
-			files = cgroupV1
-		} else if controllers != "" {
-			continue
-		}
-		for dir := path.Clean("/" + group); ; dir = path.Dir(dir) {
-			groups = append(groups, files.read(root, path.Join(files.mount, dir))...)
-			if dir == "/" {
-				break
-			}
-		}
+	dirs, isVersion1 := cgroups(root, process, "memory")
+	files := cgroupV2
+	if isVersion1 {
+		files = cgroupV1
+	}
+	for _, dir := range dirs {
+		groups = append(groups, files.read(root, dir)...)
 	}
 	return groups
 }

@@ -3,6 +3,7 @@
 //	NEXT=URL     it calls URL for each request
 //	LOAD=URL     it calls URL all the time, and logs each call that fails
 //	STUBBORN=1   it ignores SIGTERM
+//	HEAVY=1      it keeps writing to 72 MiB, which is over half of its limit
 //
 // "shop check" is an exec probe, and "shop get PATH" asks the service for a path.
 package main
@@ -33,6 +34,15 @@ func main() {
 	if len(os.Args) > 1 {
 		ask(os.Args[len(os.Args)-1])
 		return
+	}
+	if os.Getenv("HEAVY") != "" {
+		stock = make([]byte, 72<<20)
+		restock()
+		go func() {
+			for range time.Tick(10 * time.Millisecond) {
+				restock()
+			}
+		}()
 	}
 	var sick atomic.Bool
 	var answered atomic.Int64
@@ -65,6 +75,15 @@ func main() {
 		<-signals
 	}
 	_ = server.Shutdown(context.Background())
+}
+
+var stock []byte
+
+//go:noinline
+func restock() {
+	for i := 0; i < len(stock); i += 4096 {
+		stock[i] = 7
+	}
 }
 
 func listen(address string) net.Listener {
