@@ -3,7 +3,8 @@ image: lull:dev
 imagePullSecrets: []
 
 # 3 outlast the loss of a node. 1 is for a cluster of fewer than three nodes. It cannot be changed after the installation.
-coordinators: 3
+# With no value there are 3, and a smaller cluster is refused at once.
+coordinators: null
 # More options of `lull coordinator`, such as --tightest-timeout=200ms.
 coordinatorOptions: []
 storage:

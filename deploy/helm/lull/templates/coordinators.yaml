@@ -5,6 +5,15 @@
 {{- with lookup "apps/v1" "StatefulSet" .Release.Namespace "lull-a" }}{{/* An upgrade leaves the homes where they are. */}}
 {{- $claims = .spec.volumeClaimTemplates }}
 {{- end }}
+{{- $count := int (.Values.coordinators | default 3) }}
+{{- if not .Values.coordinators }}
+{{- $nodes := len ((lookup "v1" "Node" "" "").items | default list) }}
+{{- if lookup "apps/v1" "StatefulSet" .Release.Namespace "lull-a" }}{{/* An upgrade keeps their number. Only three have a budget. */}}
+{{- $count = ternary 1 3 (empty (lookup "policy/v1" "PodDisruptionBudget" .Release.Namespace "lull-coordinators")) }}
+{{- else if has $nodes (list 1 2) }}
+{{- fail (printf "lull's three coordinators need a node each, and this cluster has %d. Add --set coordinators=1, or --set coordinators=3 if more nodes will come." $nodes) }}
+{{- end }}
+{{- end }}
 # The first coordinator fills this.
 apiVersion: v1
 kind: Secret
@@ -26,7 +35,7 @@ spec:
   ports:
     - {name: calls, port: 7411, protocol: TCP}
     - {name: clock, port: 7411, protocol: UDP}
-{{- if gt (int .Values.coordinators) 1 }}
+{{- if gt $count 1 }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -36,7 +45,7 @@ spec:
   selector: {matchLabels: {lull.example/part: coordinator}}
 {{- end }}
 {{- $addresses := dict }}
-{{- range slice (list "a" "b" "c") 0 (int .Values.coordinators) }}
+{{- range slice (list "a" "b" "c") 0 $count }}
 {{- $_ := set $addresses . (printf "lull-%s-0.lull.%s.svc.%s:7411" . $.Release.Namespace $.Values.clusterDomain) }}
 {{- end }}
 {{- range $name, $address := $addresses }}
