@@ -50,6 +50,7 @@ func install(t *testing.T, values ...string) cluster {
 	c.run("scripts/cluster", "load", dir+"/lull.tar")
 	c.inside(slices.Concat([]string{"helm", "upgrade", "--install", "lull", "deploy/helm/lull", "--namespace=lull", "--create-namespace", "--wait"}, values)...)
 	c.lull("login", "--kubernetes")
+	c.expectNoRestarts("lull")
 	return c
 }
 

@@ -52,8 +52,10 @@ func (m *Member) admit(ctx context.Context, address string) (api.None, error) {
 		return api.None{}, rpc.Errorf(rpc.Invalid, "the fleet has %d coordinators (%s), which is the limit; to replace one, first run `lull forget ADDRESS`",
 			MaxMembers, strings.Join(members, ", "))
 	}
-	if _, answered := m.poll(ctx, []string{address})[address]; !answered {
-		return api.None{}, rpc.Errorf(rpc.Invalid, "the leading coordinator cannot reach this one at %s; check --listen and --advertise", address)
+	ctx, cancel := context.WithTimeout(ctx, 2*electionTimeout)
+	defer cancel()
+	if _, err := askStanding.Call(ctx, m.client(address), m.config.Address); err != nil {
+		return api.None{}, rpc.Errorf(rpc.Invalid, "the leading coordinator cannot reach this one at %s (%v); check --listen and --advertise", address, err)
 	}
 	if t.raft == nil {
 		slog.Info("a second coordinator is joining, so this one starts the replicated log", "address", address)

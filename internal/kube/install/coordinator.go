@@ -90,11 +90,11 @@ func (c Cluster) RunCoordinator(ctx context.Context, own Coordinator) error {
 	return err
 }
 
+// resolvesTo asks the cluster's DNS. A pod's own hosts file has its whole name, so the search path must add the cluster's domain.
 func resolvesTo(ctx context.Context, address, ip string) error {
-	host, _, err := net.SplitHostPort(address)
-	if err != nil {
-		return err
-	}
+	const labels = 4 // POD.SERVICE.NAMESPACE.svc
+	parts := strings.Split(address, ".")
+	host := strings.Join(parts[:min(labels, len(parts))], ".")
 	found, err := net.DefaultResolver.LookupHost(ctx, host)
 	if err == nil && !slices.Contains(found, ip) {
 		return fmt.Errorf("%s is still %v", host, found)
