@@ -87,6 +87,18 @@ func (m *Member) Site(id int) (Site, bool) {
 	return s, tried
 }
 
+// HasUnsettledSite reports whether some breakpoint could not be armed, and is to be tried again.
+func (m *Member) HasUnsettledSite() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, s := range m.sites {
+		if s.Unsettled {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *Member) SetSite(id int, s Site) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

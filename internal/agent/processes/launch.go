@@ -161,10 +161,10 @@ func activateCallerContext(t *tracee.Tracee, stub clock.Stub, incarnation token.
 	return binary.Warning(), token.Activate(t, core, incarnation, key)
 }
 
-func (k launchHooks) Release(ctx context.Context, p launch.Process) {
+func (k launchHooks) Release(ctx context.Context, p launch.Process) (mayRun bool) {
 	m := k.config.Members.WithID(p.ID)
 	if m == nil {
-		return
+		return true
 	}
 	m.ArmStepEntry()
 	m.ArmOwnTrap()
@@ -195,7 +195,11 @@ func (k launchHooks) Release(ctx context.Context, p launch.Process) {
 	if k.config.Arming.Arm(m) {
 		k.config.Uplink.InventoryChanged()
 	}
+	if ctx.Err() != nil && (m.HasUnsettledSite() || !p.Inherited) { // a plan or the newest breakpoints may be missing
+		return false
+	}
 	_ = k.config.Clock.AwaitTurn(ctx)
+	return true
 }
 
 func (k launchHooks) Started(p launch.Process) {

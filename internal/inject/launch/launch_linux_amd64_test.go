@@ -57,8 +57,8 @@ func (h *hooks) call(stage string) error {
 	return nil
 }
 
-func (h *hooks) Admit(context.Context, Process) error { return h.call("admit") }
-func (h *hooks) Release(context.Context, Process)     { _ = h.call("release") }
+func (h *hooks) Admit(context.Context, Process) error  { return h.call("admit") }
+func (h *hooks) Release(context.Context, Process) bool { _ = h.call("release"); return true }
 
 func (h *hooks) Prepare(_ context.Context, _ Process, t *tracee.Tracee) error {
 	if err := h.call("prepare"); err != nil {

@@ -51,8 +51,9 @@ type Hooks interface {
 	// error and exits, and an inherited program runs outside the fleet.
 	Prepare(ctx context.Context, p Process, t *tracee.Tracee) error
 	// Release arms breakpoints, and blocks if a pause has begun since Admit. The
-	// process is still at its exec stop, and cannot be frozen.
-	Release(ctx context.Context, p Process)
+	// process is still at its exec stop, and cannot be frozen. If the end of ctx cut
+	// that work short, it returns false, and the process waits for the next agent.
+	Release(ctx context.Context, p Process) (mayRun bool)
 	// Started reports that the process has been let go.
 	Started(p Process)
 }
@@ -81,7 +82,8 @@ type Server struct {
 	lastLost atomic.Int64 // a pid
 
 	mu     sync.Mutex
-	traced []int // pids, once for each goroutine that traces one
+	traced []int        // pids, once for each goroutine that traces one
+	left   atomic.Int32 // how many of those are left to the next agent
 }
 
 // Serve handles launches until ctx ends, and closes l. Those that are waiting to
@@ -116,7 +118,7 @@ func (s *Server) Serve(ctx context.Context, l *net.UnixListener) error {
 func (s *Server) drain() {
 	for began := time.Now(); time.Since(began) < drainPatience; time.Sleep(time.Millisecond) {
 		s.mu.Lock()
-		busy := len(s.traced)
+		busy := len(s.traced) - int(s.left.Load())
 		s.mu.Unlock()
 		if busy == 0 {
 			return
@@ -283,7 +285,10 @@ func (s *Server) finish(ctx context.Context, p Process, t *tracee.Tracee) (err e
 			s.log().Warn("the programs that this process runs will be on real time", "pid", p.ID.Pid, "err", err)
 		}
 	}
-	s.Hooks.Release(ctx, p)
+	if !s.Hooks.Release(ctx, p) {
+		s.left.Add(1)
+		select {} // this thread's end then leaves the launch as an agent that is killed does
+	}
 	if err := t.Detach(); err != nil {
 		return err
 	}

@@ -108,5 +108,5 @@ type refuseAll struct{}
 
 func (refuseAll) Admit(context.Context, Process) error                   { return nil }
 func (refuseAll) Prepare(context.Context, Process, *tracee.Tracee) error { return errAbandoned }
-func (refuseAll) Release(context.Context, Process)                       {}
+func (refuseAll) Release(context.Context, Process) bool                  { return true }
 func (refuseAll) Started(Process)                                        {}
