@@ -105,4 +105,34 @@ Now each hook tests one global word, and a channel stops numbering when no break
 
 `go test ./e2e/links -run TestLinks/load -stacks 10000`, on two cores with 12 clients: none of 10,000 stacks had another request's frame, or a hop out of order.
 A sender was killed 100 times, and its Kafka consumers then read their topics again from the start. 7,292 stacks had every hop, and the rest had a gap.
-No real system but etcd has been tried, and there only one line of the apply loop.
+
+## Three real systems
+
+The target was that 95% of 300 stops at random lines reach the first service's handler, with no false caller. **Only OpenFGA met it.** No false caller was found.
+NSQ and OpenFGA were chosen after the work was done. Each system was built from unedited source by `lull build` at commit 82d762e3, and ran on three shared cores with eight clients.
+
+| System | Requests | Proven to the handler | Only by "started by" | Not reached |
+|---|---|---|---|---|
+| OpenFGA 1.8.4: its HTTP gateway and gRPC server, in one process | Write, check, list objects | 300 (100%) | 0 | 0 |
+| NSQ 1.3.0: nsqadmin, nsqlookupd and two of nsqd | Create, read, empty and delete a topic | 177 (59%) | 85 | 38 |
+| etcd 3.7.4: its gRPC proxy and three members | Put, range, transaction, delete | 140 (47%) | 0 | 160 |
+| The same with one member | The same | 253 (84%) | 0 | 47 |
+
+Statements were drawn at random from the packages that serve requests. One was kept if it ran under load and not while the clients were idle, which left 162 to 238 lines for each system.
+Each stop was at one of those, on a random pass from the 9th to the 24th. The rule also keeps lines that work for many requests at once, and their stops count as misses.
+In NSQ, 58 further stops were in requests that a client sent straight to nsqd, and are left out. An earlier trial of etcd got 63% with other lines, so the figures do not compare.
+
+| Why a stop had no proven way to the handler | Stops |
+|---|---|
+| etcd applied an entry on a member that had not taken the request | 116 with three members |
+| etcd's loops for linearizable reads and for raft, which serve many requests at once | 27 with three members, 32 with one |
+| etcd's apply loop before or after the work of one known entry, or making a snapshot | 17 with three members, 15 with one |
+| NSQ starts goroutines with no context, as when nsqadmin asks every node | 85 |
+| nsqd tells nsqlookupd of a topic in a loop, over a protocol of its own | 27 |
+| A goroutine of nsqd had outlived the request that started it | 11 |
+
+On the member that took the request, all 201 stops in the work of an entry reached the proxy's handler. So the largest gain left is to lead from another member's entry to its proposer, which would take etcd from 47% to 85%.
+
+Each request had an id in its key, topic or tuple, and each goroutine's variables were searched for it. In 13 stops that reached the handler, the stopped goroutine showed no id, so they are not checked.
+In all 85 unproven stacks the ids agreed. In two of OpenFGA's they differed, but the only id found at the stop was that of a stored tuple which the request was scanning.
+Sixty more stops on those two lines read the request itself, and all agreed with the gateway's.
