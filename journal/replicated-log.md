@@ -110,3 +110,14 @@ The founder's ticket names only the founder. With an empty home it has no key, s
 - Raft's retries back off to 10 s, so a member that came back would have been no help for that long. The transport retries by itself every 100 ms.
 - The simulation's first mix restarted members so often that a history had under four commits. Its own check of how much had happened failed.
 - The checker in `verify` stopped building: its raft-boltdb needs a package that Raft 1.8.0's go-metrics has dropped.
+
+## Undone: sending an entry while the leader stores it
+
+Commit 0723fb21 let the leader's write overlap a follower's. The transport held back each acknowledgement until the leader's own copy was on the disk, so no entry was committed early.
+
+- One commit at a time fell from 3.6 ms to 2.7, in one run. With one member it takes 0.75.
+- From a hit to its stack, nothing was gained. In three runs of each in turn, on a busy disk that all members shared, it took 13.8 to 14.7 ms with the change, and 13.7 to 15.1 without. One coordinator took 6.7 to 8.1.
+- Its own test failed 2 times in 28, with 14 copies on three cores, because the entry was not sent early. The likely cause is that each compaction empties Raft's cache of entries, and a read from the file then waited for the write.
+  `TestAMemberCatchesUpBeyondTheLog` lost its leader once in the same runs.
+
+A risk to the log needs a gain that users see, so it was reverted. A shallow stack still waits for two commits in a row: its hit's, and then its own. Making those one has not been tried.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/hashicorp/raft"
@@ -43,7 +42,6 @@ type logStore struct {
 	db     *store.DB
 	// lostMembers says that the log did not follow the state, which is too old to name the other members.
 	lostMembers bool
-	overlapping atomic.Pointer[overlappingWrite] // the latest
 }
 
 // openLog makes the member one of a group.
@@ -67,7 +65,7 @@ func (m *Member) openLog() error {
 
 // follow empties a log that does not lead on from a state.
 func (l *logStore) follow(at position) (dropped bool, err error) {
-	err = l.file().View(func(tx *store.Tx) {
+	err = l.db.View(func(tx *store.Tx) {
 		applied, found := logHeads.Get(tx, at.Index)
 		first := firstIndex(tx)
 		dropped = first != 0 && first != at.Index+1 && (!found || applied.Term != at.Term)
@@ -75,7 +73,7 @@ func (l *logStore) follow(at position) (dropped bool, err error) {
 	if err != nil || !dropped {
 		return false, err
 	}
-	return true, l.member.write(l.file(), func(tx *store.Tx) {
+	return true, l.member.write(l.db, func(tx *store.Tx) {
 		logEntries.Drop(tx)
 		logHeads.Drop(tx)
 		logSize.Drop(tx)
@@ -89,10 +87,8 @@ func firstIndex(tx *store.Tx) uint64 {
 	return 0
 }
 
-func (l *logStore) view(read func(*store.Tx)) error { return l.viewIn(l.file(), read) }
-
-func (l *logStore) viewIn(db *store.DB, read func(*store.Tx)) error {
-	err := db.View(read)
+func (l *logStore) view(read func(*store.Tx)) error {
+	err := l.db.View(read)
 	if err != nil {
 		l.member.stop(err)
 	}
@@ -127,7 +123,7 @@ func (l *logStore) GetLog(index uint64, entry *raft.Log) error {
 func (l *logStore) StoreLog(entry *raft.Log) error { return l.StoreLogs([]*raft.Log{entry}) }
 
 func (l *logStore) StoreLogs(entries []*raft.Log) error {
-	change := func(tx *store.Tx) {
+	return l.member.write(l.db, func(tx *store.Tx) {
 		size := logSize.At(tx, "bytes")
 		for _, entry := range entries {
 			h := head{entry.Term, entry.Type, len(entry.Data) + entryOverhead}
@@ -136,16 +132,7 @@ func (l *logStore) StoreLogs(entries []*raft.Log) error {
 			size += h.Bytes
 		}
 		logSize.Put(tx, "bytes", size)
-	}
-	err := l.awaitWrite()
-	if err != nil {
-		return err
-	}
-	if !l.mayOverlap(entries) {
-		return l.member.write(l.db, change)
-	}
-	l.overlap(change)
-	return nil
+	})
 }
 
 // entryOverhead is about what an entry takes on the disk beside its data.
@@ -154,7 +141,7 @@ const entryOverhead = 128
 // DeleteRange removes the end of the log, which a leader has overruled, or its beginning, which has been applied.
 // Of the beginning it keeps what fits in Config.LogBytes.
 func (l *logStore) DeleteRange(from, through uint64) error {
-	return l.member.write(l.file(), func(tx *store.Tx) {
+	return l.member.write(l.db, func(tx *store.Tx) {
 		size, keep := logSize.At(tx, "bytes"), cmp.Or(l.member.config.LogBytes, defaultLogBytes)
 		if through >= logHeads.Last(tx) {
 			keep = math.MinInt
@@ -177,7 +164,7 @@ func (l *logStore) DeleteRange(from, through uint64) error {
 }
 
 func (l *logStore) Set(key, value []byte) error {
-	_ = l.member.write(l.file(), func(tx *store.Tx) { votes.Put(tx, string(key), value) }) // see logStore
+	_ = l.member.write(l.db, func(tx *store.Tx) { votes.Put(tx, string(key), value) }) // see logStore
 	return nil
 }
 
@@ -205,7 +192,7 @@ func numberAt(tx *store.Tx, key string) uint64 {
 
 // abstain takes up a term, and spends this member's vote in it on nobody.
 func (l *logStore) abstain(term uint64) {
-	_ = l.member.write(l.file(), func(tx *store.Tx) { // see logStore
+	_ = l.member.write(l.db, func(tx *store.Tx) { // see logStore
 		votes.Put(tx, currentTermKey, []byte(store.Key(term)))
 		votes.Put(tx, voteTermKey, []byte(store.Key(term)))
 		votes.Put(tx, voteKey, []byte("nobody"))
@@ -215,7 +202,7 @@ func (l *logStore) abstain(term uint64) {
 // standing reads what the gate asks of a member.
 func (l *logStore) standing(at position) (s standing, err error) {
 	s = standing{Last: at.entryID, Applied: at.Index, Members: addresses(at.Members), Voters: voters(at.Members)}
-	err = l.viewIn(l.db, func(tx *store.Tx) { // an entry that is still on its way to the disk is not committed
+	err = l.view(func(tx *store.Tx) {
 		s.Term = max(at.Term, numberAt(tx, currentTermKey))
 		for index, h := range logHeads.After(tx, at.Index) {
 			s.Last = entryID{h.Term, index}

@@ -159,7 +159,7 @@ func (m *Member) close() {
 	}
 	m.incoming.discard()
 	if log := m.log.Load(); log != nil {
-		_ = log.file().Close() // it has no unwritten change
+		_ = log.db.Close() // it has no unwritten change
 	}
 	_ = m.state.close() // nor has this
 	m.mu.Lock()

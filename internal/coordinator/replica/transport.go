@@ -99,9 +99,6 @@ func (t *transport) deliver(ctx context.Context, request any, data io.Reader) (a
 	}
 	select {
 	case response := <-done:
-		if !isHeartbeat(request) { // a deposed leader must not vouch for an entry that is not on its disk yet
-			response.Error = cmp.Or(response.Error, t.member.log.Load().awaitWrite())
-		}
 		return response.Response, cmp.Or(response.Error, t.refusal(request)) // a write may have failed meanwhile
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -155,10 +152,7 @@ func (t *transport) AppendEntries(_ raft.ServerID, to raft.ServerAddress, reques
 	}
 	for {
 		err := send(t, appendEntries, to, transferTimeout, request, reply)
-		if err == nil {
-			return t.member.log.Load().awaitWrite() // see overlap.go
-		}
-		if !t.member.replicatesTo(to, request.Term) {
+		if err == nil || !t.member.replicatesTo(to, request.Term) {
 			return err
 		}
 		notify.Sleep(t.member.ctx, pollPeriod)
