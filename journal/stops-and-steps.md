@@ -57,17 +57,60 @@ On the four busy threads, three runs of each in turn gave these ranges.
 - **No wait for roots at all.** A stop is captured if stops are off, and would then lack some variables for good. So a breakpoint still waits for its own members' roots.
   The table's figures are from before that. On four threads the other builds load meanwhile, and the wait took back all of the near gain.
 
-## What is left
-
-| Wait | What fills the gap | Next |
-|---|---|---|
-| A stack, far | Each trip finds two callers, so ten take five trips | Agents that pass the question on to each other |
-| A stack, near | About 1 ms of a reader and 1 ms of an agent for each process | Frames before variables, for the prompt and editors |
-| A command | 229 packages initialise, none for over 0.5 ms, and the first handshake takes 2 to 4 ms | A small client binary |
-| A remote step | Every host thaws and freezes, and the callee asks twice | Send the course with the warning that the fleet will run |
-| The first breakpoint | The transfer, the inflating and the roots come one after another | Send the DWARF first, or fetch builds slowly beforehand |
-
 ## Undone: the unpaced first build
 
 Change 1 showed no gain by itself. `TestCrowd` then had an election at about the time of its first breakpoints, in 1 run of 26. The cause was not found, but pacing protects services at just that moment, so the change was reverted.
 The figures for the first breakpoint were measured with it.
+[Preparing builds](preparing-builds.md) has what replaced it.
+
+## Fewer trips in a row
+
+On far hosts a stack still took 43 ms, since each trip found only two callers. A remote step took 60.
+
+| Option for finding callers | Round trips for nine callers | Verdict |
+|---|---|---|
+| Ask each caller's host in turn | 5 | Kept as the fallback. A host now follows its own processes' links by itself. |
+| Agents pass the question on to each other | About 3 | Not built. Each agent would need every process's host, and a connection to it. |
+| **Every host lists its waiting calls** | 1, and 1 to fetch | Chosen. The list is only a hint, so a wrong or missing entry costs only time. |
+
+The list costs about 0.25 ms of CPU time for each process. On one machine of four threads it saved nothing, and added 6 ms of CPU time to a stop.
+So it is asked for only if most hosts are over 1.5 ms away, and there are at most 256.
+
+| Change | Its gain |
+|---|---|
+| That list, and one image of each caller for both its reader and the disk | A far stack fell from 43 ms to 29, on 32 quiet threads. Hosts send 15 KB for each caller, where they sent 78. A near stack stayed at 17 ms. |
+| A remote step marks its callers while it begins, and its callee is planned while the coordinator rules on the call | Nothing that one run could show. The warning to the hosts still took a trip of its own. |
+| The warning is sent at the same time too | Together, a far step fell from 60 ms to 49. |
+| Readers that need the same function or file share the work | In a first stack, nine readers each did the same work, for 122 ms of CPU time in all. A near first stack fell from 91 to 118 ms to 83 to 88. |
+| Regular expressions are compiled at their first use | `lull version` fell from 11.1 ms to 9.9. The last release takes 10.0, and an empty program 2.5. |
+| The page no longer rests for 200 ms in the middle of a step | Following a step fell from 233 ms to about 50 in a small program, and from 370 to 270 in etcd. |
+| It draws only the lines that changed, and its source is laid out apart | In etcd, 270 fell to 190, and then to 90 to 170. These were four stops each, and a later run on a busier machine had 160 to 210. |
+| An editor's file is compared with a build only once | A stack with locals in etcd fell from 10 ms to 5.7. |
+
+Except for the start of `lull`, each "before" here is from an earlier run on the same kind of machine, and was not taken in turn.
+
+**Wrong guess.** That the second fetch of each caller made a near stack slow. A profile of only the time from hit to stack found 94 ms of CPU time, spread thinly.
+
+| Part | CPU, in ms |
+|---|---|
+| Copying and packing ten images | 18 |
+| Freezing 25 processes | 18 |
+| The list of waiting calls, which near hosts no longer make | 6 |
+| The rest of the agents' work | 20 |
+| The reader | 15 |
+| The coordinator | 14 |
+
+**No gain on the page:** `content-visibility` for its lines, line numbers that do not stick, and fewer pseudo-elements.
+
+**One odd run.** A trial of `go run ./bench` on four threads, while other tests used the same cores, had a jump of 31 ms. The baseline's had 2.8 just before. It was not traced.
+
+## What is left
+
+| Wait | What fills the gap | Next |
+|---|---|---|
+| A stack, near | In a row: 3.6 ms for the request to come, 3.7 or more to freeze, 1.5 to copy a caller, 1 to read it, and 1.7 to pass 97 KB to the client | Freeze the stack's processes first. Copy less of each caller. |
+| A stack, far | The same, and two and a half round trips | Hosts that send the image with the list, if the request's tag picks it |
+| A command | Over 200 packages initialise, and a handshake takes 1.5 ms | A small client binary, which would end the single executable |
+| `next` and its stack | The reader asks the host for the step's end, and all ten callers go to the client again | Send the view with the arrival |
+| A remote step | Every host thaws and freezes, and the answer waits for the slowest | Answer at the arrival, as `stack --wait` does |
+| The page, in a long file | The browser's own work on thousands of lines, as far as could be told | Draw only the lines in sight |
