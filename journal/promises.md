@@ -18,7 +18,7 @@ Simulated, over six seconds, with one host in four armed. "Far" is five hosts 2 
 
 | Change | Far | 56 busy | 250 idle | 250 busy | 1,000 idle | 1,000 busy |
 |---|---|---|---|---|---|---|
-| None | | .58 | | .38 | | |
+| None, over ten seconds | | .58 to .63 | .76 | .38 | .56 | .30 |
 | Promises, paced by the quick rounds | .78 | .68 | .81 | .43 | .61 | .32 |
 | That, and relays that take turns | | .69 | .78 | .45 | | |
 | Promises, and armed hosts in groups of their own that report directly | | .69 | .93 | .48 | | |
@@ -27,7 +27,7 @@ Simulated, over six seconds, with one host in four armed. "Far" is five hosts 2 
 | The same, from all | | | .96 | .53 | .74 | .40 |
 
 The last two need 85,000 to 350,000 datagrams a second at the coordinator. The simulator charges nothing for receiving, and real machines have been tried with 40,000, so the limit stayed at 128 hosts.
-Taking turns also cut the busiest host's datagrams from 13,000 a second to 1,800.
+Taking turns also cut the busiest host's datagrams from 13,000 a second to 1,800. With every host armed, it changed the rates by -.04 to +.02.
 
 | Tried on 56 busy machines with no relays, where promises give .73 | Rate | Why it was dropped |
 |---|---|---|
