@@ -141,6 +141,10 @@ func (a *Copies) threadOf(m *members.Member, start hostapi.Start) (*target.Threa
 // Dump answers the call of that name.
 func (a *Copies) Dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
 	reply, err := a.dump(ctx, request)
+	if request.Record != "" && (errors.Is(err, target.ErrRunning) || errors.Is(err, errMomentOver)) { // a step that has just ended still ran it
+		a.Pauses.Settle()
+		reply, err = a.dump(ctx, request)
+	}
 	if err != nil || reply.NoRoom || request.Step == "" {
 		return reply, err
 	}

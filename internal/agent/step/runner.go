@@ -157,6 +157,7 @@ func (r *Runner) Begin(ctx context.Context, request hostapi.BeginStepRequest) (h
 		}
 		from.Release()
 		begun.NeedsFleet = request.Follows() || !r.runAlone(l)
+		r.config.Pauses.Settle() // another record may copy the process next, and a thaw that is yet to come would spoil that
 		return begun, nil
 	})
 }
