@@ -55,7 +55,11 @@ so 20 steps do not fit even on idle hosts. Partial copies would fit, if every tr
 
 A trace of every call between the daemons found each of them. The first guess had been that copying was the cost, but it was 5 ms of a step's 50.
 
-MIXED
+Beside snapshots and 100 captures and logpoints, on 32 quiet cores, old and new took turns three times. The old rate was 0.51 to 0.52, with 123 to 125 requests in a real second, and a hold of 1.07 to 1.09 s.
+[Performance](../docs/performance.md#captures-and-snapshots) has the new figures. On four threads the same crowd fills the cores, and the brake takes the rate to 0.20.
+
+**A copy that met a running process.** A tester's records on etcd, beside other records and snapshots, lost a copy in 2 of 217. The process had been frozen as the copy began, and was not a moment later.
+A step now settles its freeze before it asks for the fleet, and such a copy is made again. Neither failure was traced to its cause.
 
 ## What fills the gap
 
