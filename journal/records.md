@@ -59,7 +59,8 @@ Beside snapshots and 100 captures and logpoints, on 32 quiet cores, old and new 
 [Performance](../docs/performance.md#captures-and-snapshots) has the new figures. On four threads the same crowd fills the cores, and the brake takes the rate to 0.20.
 
 **A copy that met a running process.** A tester's records on etcd, beside other records and snapshots, lost a copy in 2 of 217. The process had been frozen as the copy began, and was not a moment later.
-A step now settles its freeze before it asks for the fleet, and such a copy is made again. Neither failure was traced to its cause.
+The code shows two ways: a snapshot's brief stop for its fork counted as frozen, and a step could ask for the fleet with a thaw still to come.
+Both are closed, and such a copy is made again. No test forces either.
 
 ## What fills the gap
 

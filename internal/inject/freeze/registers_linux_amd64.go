@@ -57,7 +57,8 @@ func (f *Freezer) Since(pid int) (since time.Time, err error) {
 		return f.holder.since(pid)
 	}
 	err = f.withFrozen(pid, func(p *process) error {
-		if since = p.since; p.thawing {
+		since = p.since
+		if p.thawing || p.glance != nil && !p.glance.stays { // a glance's own stop is about to end
 			return ErrNotFrozen
 		}
 		return nil
