@@ -86,3 +86,41 @@ It was run again after the last fix: 16 runs on four to eight cores each, of whi
 | The same, for a condition that needs a reader | 1,489 | 27: 23 counted as skipped, 3 with both disks lost, and 1 with its agent's |
 
 Three snapshots went with the coordinator's disk before they had a backup. Counts had 9 flags: 3 with an agent's disk, 4 with both disks, 1 with a starved agent, and 1 on the host that was not reached, which also had 6 hits by an outdated breakpoint or with no pass matched.
+
+## Storms, from 20dd6a51 to 4d4fc88c
+
+`verify storm` ran nine times on six threads of a busy machine, for one to five minutes each. Five runs had 50 agents, and two were controls. The other seven had 228 faults, 200 of them in pairs.
+Each of its own checks has forged records that it catches.
+
+| Check | Checked | Flags |
+|---|---|---|
+| `backward`; `jumps`; `stopped`; `resume` | 81,288; 4,143; 184; 38 | 0 |
+| `skew`; `skew-failing` | 26,296; 54,992 | 0. The worst was 13.9 ms with at most one failure, and 25 ms with more. |
+| `frozen` | 59,259 | 3: 5.3 ms across a stop, and 11 and 58 ms in callers while snapshots were taken |
+| `hits`; `armed` | 138,176; 1,625 | 6 and 2; see below |
+| `bursts`; `hit-count`; `hits-kept`; `kept` | 88,880; 4,959; 381; 16,881 | 0 |
+| `stacks`; `links`; `steps`; `recordings` | 2,118; 540; 563; 3,330 | No false frame or value |
+| `gated`; `requests`; `revoked` | 16; 9,736; 320 | 0 |
+| `aborts`; `history` | 198,594; 196,803 | 0 |
+| `elections` | 9 runs | One election, in a control |
+| `full-rate` | 9 runs | All four runs with faults up to 2581fb2d, and none from 82d762e3 on |
+
+A second checker gives each host a network namespace, and can delay packets. It ran 26 times with three coordinators and five hosts, on three threads: one control, 21 runs with two faults at once,
+and four with 227 old or empty disks, one after another. Those had 552 faults and 58,169 hits. Of 32,120 passes that were due, none was lost, and no hit was doubled or false. All 3,087 stacks had true frames.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| Three new members ran unarmed, and nothing said so. | Their agent came back with a disk from before a change of the key. It had to restart, and let them go as it ended. Twelve such faults with no change of the key showed nothing; with one, 1 of 10 did. | Mended in 20b3c998 |
+| One host ended 600 ms ahead of the rest. | It was cut off in a pause, 0.84 s after another host's agent had stopped. Three earlier runs with clocks over 15 ms apart were never traced, and may have had this cause. | Mended in 26884a9c; shown in the simulator only |
+| A record was listed as a capture that was not read, and yet opened. | Its agent restarted meanwhile. | Mended in 7b2c4dd4 |
+| A request missed its deadline of 1 s before it reached its first handler. | Its sender in the fleet had added the tag, so it waited at a gate. Its agent was killed 0.64 s into that wait. | Open |
+| A caller stood still for 234 ms, and a hit's own process for 64 ms. | Each came with a snapshot that had no pause, among 33 such breakpoints on three busy threads. More is not known. | Open |
+| A logpoint with `--query` missed one pass in each of three runs, one of them a control. | The one that was traced was listed as undecided: "it was copied too late". The record of the other two had no undecided passes. | The manual allows it, and `hits` still flags it. |
+| One hit went with a host that was destroyed. | The leader had been cut off a second before. | A limit. The check now accepts it if `lull hits` names the host. |
+| The ledger elected a leader in a control. | The clock was at full rate, with no stop or snapshot under way, and other work shared the cores. No run without lull was made, so lull is not cleared. | Open |
+| The brake came on again 10 to 12 s after the flood. | The cores were near 70% busy. Three coordinators took about one core for the lasting logpoints. | Not seen since the brake was changed |
+
+The first runs also had 13 flags that the manual allows: passes that said why they got no whole snapshot, and snapshots that lost a caller or were lost while they were storing. The storm now accepts those, and the short form does not.
+The second checker was likewise taught that a hit may be let go, that a kept stop may be private, and that a host which a command names as not reached may lack its change.
+
+Not tried: Kubernetes, NATS, delay in the storm, and a host's loss of pages that were not synced.
