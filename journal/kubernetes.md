@@ -38,19 +38,37 @@ So the request is an object. An admission policy ties it to its maker, the contr
 `lull login` runs kubectl, so neither `lull` nor `lull-pod` links a Kubernetes library. They are in `lull-kube` (31.9 MB), which runs only in lull's own pods.
 With this work `lull` grew from 36.43 to 36.51 MB. `lull version` took 14.7 ms before and 14.3 ms after: the medians of 200 alternating runs on four busy cores.
 
+## A snapshot killed its service
+
+A service in a container of 64 MiB kept writing to 34 or 48 MiB. `break --snapshot` forked it, and it died of SIGKILL, three times in three. With `--pause` it lived.
+The agent forks only a process whose cgroups have room. But its container mounts only its own cgroups, so it found no folder for the service's, and took that for no limit. Limits on processes and CPU were hidden alike.
+
+| Where to read the limits | Trouble |
+|---|---|
+| A mount of the node's cgroups in the chart | It mends only the chart, and not an agent in some other container. With cgroup v2 it is not enough, since the agent's cgroup namespace names others by paths such as `/../../POD/CONTAINER`. |
+| The service's own mount, through `/proc/PID/root` | It lacks the pod's cgroup, which has the limit on processes. It is the fallback. |
+| The mount of process 1 | Chosen. For a relative name, the agent first finds its own folder there, by its inode. |
+
+After that, services of 12, 18, 27, 34 and 48 MiB each lived through a breakpoint of six snapshots and one by hand. For the last two, `lull break` chose the pause and said why.
+The test cluster has cgroup v1, so the relative names have been tested only on a model made of folders and links.
+
 ## What the tests found
 
 - `helm uninstall` at a breakpoint restarted six containers. The agents had stopped under the horizon, so the clocks were still slow when the cleaning pods took the page from the probes. It now waits for the full rate.
 - A coordinator exited once at the installation. The leader calls a newcomer back, and DNS did not have its name yet. It now waits until its name leads to its pod.
+  **The first fix did nothing,** since kubelet puts a pod's whole name in its own hosts file. All three newcomers that were watched exited once. The wait now leaves out the cluster's domain, and the tests allow lull's pods no restart at the installation.
+- On two nodes, the manual's `helm install` waited until its timeout for a third coordinator that had no node. The chart now refuses in 0.1 s, and names the value to set.
+  Choosing one coordinator unasked was the other option. That number cannot be raised later, and an autoscaled cluster often starts small.
 - Fernhill's checker noticed [the steps of the wall clock](repaying-lag.md).
 
 ## Results
 
-Kubernetes 1.34.3 and containerd 2.2.10, with every node on the same four cores. Each ran once.
+Kubernetes 1.34.3 and containerd 2.2.10, with every node on the same four cores. Each ran once, unless its row says otherwise.
 
 | Run | Result |
 |---|---|
-| `TestShop`, four nodes | Each step has passed, but not all in one run. "Without the agents" failed once: two liveness probes of 1 s timed out while a second cluster started 26 pods on those cores. It passed when that cluster was paused. |
+| From the manual alone to a stack across two new services, on two nodes and three cores | 5 min 44 s. Fetching the cluster's programs and building lull's image took 3 min 35 s, and the installation that lacked a third node 1.5 min. From the next `helm install` to the stack took 22 s. |
+| `scripts/kubernetes shop`, four nodes on three cores | It passed whole in both runs, in 8 min 16 s and 7 min 1 s. Earlier, "without the agents" failed once: two liveness probes of 1 s timed out while a second cluster started 26 pods on those cores. It passed when that cluster was paused. |
 | A deleted Node | Stops were on 2.1 s later. |
 | Fernhill's churn: 20 minutes, a node replaced each minute, ten rollouts, and the loss of a coordinator's node | Passed. Stops were available in 1,172 of 1,200 seconds. 530 captures came at most 5.0 s apart, from a line that runs every 4 s. All 159 members that joined and lasted 10 s were armed from their start. |
 | Fernhill's pause of 5 minutes, with 30 pods added, one deleted, a rollout and a drain | **The checker failed.** No pod restarted, and there was no election and no lost write, with a worst skew of 13.91 ms. But as some 45 pods started, processes waited up to 1.6 s for a core: 31 aborts, 142 deadline errors, 140 other failures, one expired lease, and a jump of 169 ms. |
