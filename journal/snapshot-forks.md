@@ -62,7 +62,6 @@ No control with no snapshots was run. Why the fallback stayed off is not known; 
 - That a private mapping is safe in a fork. A page of a file that the process has not written shows later writes to the file.
 - That a fork outlives its parent. It does not if the parent is the first process of a container.
 
-## Left
+## Later
 
-CPU is unchanged, at about 1.2 s for each snapshot. In a profile, the largest parts were compression (about 0.2 s), sending, reading the fork (0.06) and tracing (0.05).
-A fork can be traced where it is, so only its live pages need be read.
+[Snapshots under overload](snapshot-overload.md) has the cause of the stall, and what replaced the fallback and the choice at `break`.

@@ -26,7 +26,7 @@ func Shrink(pages [][]byte) []byte {
 	for _, page := range pages {
 		chunk = append(chunk, page...)
 	}
-	return bytes.Clone(s2.Encode(room.shrunk[:], chunk)) //nolint:staticcheck // its successor slows every start of lull: see journal/snapshot-forks.md
+	return bytes.Clone(s2.Encode(room.shrunk[:], chunk)) //nolint:staticcheck // its successor slows every start of lull: see journal/snapshot-overload.md
 }
 
 func unshrink(shrunk []byte) ([]byte, error) {

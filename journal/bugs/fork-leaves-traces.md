@@ -9,4 +9,6 @@ It also has its parent's mapped files until it first runs. An `exec` ends the th
 
 **Considered.** Never dropping the table. A close would then always take effect, but the ports of a service that crashed just after its hit would stay open until the copy was made.
 
+**Narrowed.** If the agent has `CAP_SYS_NICE`, the fork inherits a real-time priority and keeps it until it has dropped its files. How much that helps was not measured.
+
 **Left.** No test in the repository shows this yet.
