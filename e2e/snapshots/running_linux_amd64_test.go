@@ -191,13 +191,15 @@ func TestARequestWaitsForNoSlowHost(t *testing.T) {
 	u.Do("clear", fmt.Sprint(b.ID))
 
 	missed := api.Hit{Kept: true}
-	for missed.Kept { // likewise, a request that the brake has stopped may reach its breakpoint only under the next agent
+	for round := 0; missed.Kept && round < 5; round++ { // likewise, a request that the brake has stopped may reach its breakpoint only under the next agent
 		b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
 		lagBefore = lag()
 		has(t, askWhileHalted(1, 7), "24c7")
 		missed = awaitHit(u, b.ID, 0)
-		if missed.Kept && lag()-lagBefore < 0.5 {
-			t.Fatal("the request waited for its own host, though the clock ran")
+		costs := rig.Must(a.Status(t.Context())).Costs
+		wasBraked := slices.ContainsFunc(costs, func(c api.Cost) bool { return c.Kind == api.CauseBrake })
+		if missed.Kept && (!wasBraked || b.Pause || lag()-lagBefore < 0.5) {
+			t.Fatalf("the request waited for its own host, though no brake had stopped the clock: %+v", costs)
 		}
 	}
 	equal(t, "the hit", fmt.Sprint(missed.Kind, missed.Kept, missed.LetGo), "capturefalse true")
