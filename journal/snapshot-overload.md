@@ -1,0 +1,57 @@
+# Snapshots under overload
+
+## The problem
+
+With [forks](snapshot-forks.md), `bench/crowd --fleet overloaded` had waits of 10 to 28 s, partial snapshots, and aborts after a gap of about 650 ms.
+All figures here are from six threads of a machine that other work kept busy. Its speed varied by half within the hour, so compare neighbouring runs only.
+
+## The cause
+
+Three controls with no snapshots had gaps of 10, 11 and 18 ms. Two runs were then traced with `perf record -e sched:sched_switch -e sched:sched_waking`.
+
+1. **lull took the services' CPU time.** One traced run had a gap of 658 ms, with 16 aborts. In the trace no thread of a service waited for a core for over 54 ms, or was stopped for over 14.
+   But the main services got 1.0 to 1.8 cores where they had used 2.4, while lull took 2.2 to 3. Goroutines queued, and the gateway's memory grew past 100 MiB.
+   Each agent and freezer has its own session, and so its own autogroup. No niceness changes that, and cgroups do the same.
+2. **A forking thread lost its core** while the memory map was locked. The other threads waited for up to 34 ms. The tracer's look at the fork's progress needed the same lock, so stopped threads overran their 10 ms, to 38.
+3. **The backlog fed itself.** Each waiting fork read its cgroups' files, which took a quarter of a core in all.
+
+## What was tried
+
+| Change, each on top of the last | Whole at the first request, of 60 | Median wait, s | Clock | Longest gap, ms |
+|---|---|---|---|---|
+| Before, with the fallback to a pause | 57, 58 | 3.3, 4.9 | 0.22, 0.30 | 40, 134 |
+| Before, forks only | 58 | 26.5 | 1.00 | 268, with errors |
+| Read in the fork; S2 on the host; a fixed pace; a real-time fork; no running thread stopped | 59 to 60 | 0.35 to 0.51 | 1.00 | 59 to 113 |
+| Trace in the fork; retakes | 56, 60 | 0.35, 0.62 | 0.92, 1.00 | 94, 126 |
+| The brake for a burst of forks (**reverted**) | 57 to 60 | 0.56 to 0.84 | 0.83 | 82 to 169 |
+| A queue at `break`, by the load of the last second | 53, 59 | 4.3 | 1.00 | 101, 137; **658 with aborts** while traced |
+| **The queue by the idle cores of the last 100 ms, and by waiting forks** | **60 in four runs** | **8 to 12** | **1.00** | **68 to 135** |
+
+The third row is the quickest, and was not kept as it stood. At twice the rate of snapshots, that design had errors in two runs of four, with or without the brake, which came on too late.
+So on full cores engineers now wait, and services do not. Whether eight quiet threads carry six snapshots a second with no queue was not measured.
+
+On the far fleet, in turn, the wait went from 236 ms (p99 303) to 178 (226), CPU from 1.01 s to 0.66, and the file from 10.5 MB to 13.5. Two other runs had 0.66 and 0.82 s.
+Of 0.66 s, S2 takes about 55 ms, reading and tracing the fork 55, sending and receiving 85, zstd 30, the first reading 65 and the collectors 30. No other part stood out. The target of 0.4 s is missed.
+
+## Decisions
+
+- **S2 on the host, and zstd on its output.** S2 takes 0.9 ns a byte, and zstd 2. MinLZ took about 15% less than S2 for the same size, but its CPU detection added 0.4 ms to every start of `lull`.
+- **A partial snapshot is retaken.** The way cannot be chosen at the hit, since engaging takes a hundred rounds and the request may wait for 80 ms. Holding one host's clock needs the horizon too.
+- **Only a small fleet pauses on suspicion.** On 56 hosts, one consensus node of 183 MiB made the first snapshot pause, though it called nobody.
+- **No single full host chooses the pause.** At that size, 43% of snapshots had paused.
+- **A host has at most 128 forks.** With paced storing and no queue, 250 engineers on four threads left 1,831 forks after seven minutes. With the queue, the whole fleet never had over 36 at any ten-second sample.
+  That run's four minutes of requests had not been served when it was ended, after 340 s.
+
+## Wrong guesses
+
+- That the long gap was one long stall. It was a queue.
+- That storing should stop nearly altogether on full cores. With a fortieth of a core for each agent, storing took 110 s, and the gaps were no shorter.
+- That a request's hang of 56 s, with its agent and watchdog both stopped, must be the fork's. Stopped at 24 moments of a fork, they cost 82 ms at most, or in three cases 3 s, in which the clock stood still where that was checked.
+  In a pause they keep the host frozen until one of them runs, as the protocol's assumptions say.
+
+## Left
+
+- A checker saw one caller stall alone for 234 ms, on three shared threads. The cause is not known. Suspects are a starved tracer, and an agent that loses its core while it lists the parent's mappings.
+- `break` waits for every host. For one that has just been lost that takes 3 s, and then about 1 s until it leaves.
+- The next leader does not take up forks, so a snapshot that is still storing is lost with the leader, and retaken.
+- Leaving out dead objects on live pages would shrink a process by a third, but needs a map of them in the file.
