@@ -24,4 +24,7 @@ No run here had an election, so it is not proven that such a stall once reached 
 
 ## The decision
 
-Fernhill's processes grow the table as they start. lull was not changed, since the stall comes without it setting anything.
+Fernhill's processes grow the table as they start. lull was not changed, since the stall comes with no breakpoint set.
+
+Old and new then ran in turn. A gap of over 18 ms came in 12 of 18 runs of 20dd6a51, and in none of 18 since.
+But the fleet took 3 s longer to start in 7 of those 18, against 1. A guess is that etcd's members now leave one grace period together, and time out as each asks the others for the cluster.

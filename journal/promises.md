@@ -36,6 +36,17 @@ Taking turns also cut the busiest host's datagrams from 13,000 a second to 1,800
 | Closing them at up to twice the rate | .75 | Locks were held for 84 ms, in place of 62. |
 | No pacing, on the far fleet | .79, against .78 | Locks were held for 70 ms, in place of 42. |
 
+## On Fernhill
+
+`go run ./bench/waiting --far --rounds 1 --phase 4s`, on eight cores, three times each in turn.
+
+| | 20dd6a51 | With promises |
+|---|---|---|
+| The rate while a plain stop waits | 0.556 to 0.571 | 0.783 to 0.785 |
+| The rate just after `clear` | 0.567 to 0.592 | 0.773 to 0.785 |
+| CPU ms a second while it waits | 310 to 470 | 328 to 350 |
+| Worst skew, ms | 3.5 to 4.8 | 3.6 to 3.7 |
+
 ## Not built
 
 | Idea | Why |
