@@ -36,6 +36,8 @@ Taking turns also cut the busiest host's datagrams from 13,000 a second to 1,800
 | Closing them at up to twice the rate | .75 | Locks were held for 84 ms, in place of 62. |
 | No pacing, on the far fleet | .79, against .78 | Locks were held for 70 ms, in place of 42. |
 
+Pacing by promises at any distance left a host 30 ms away 5 ms behind for good, in 4 random scripts of 973. Its promise had run out when it arrived. That pacing is now only for rounds of up to 30 ms.
+
 ## On Fernhill
 
 `go run ./bench/waiting --far --rounds 1 --phase 4s`, on eight cores, three times each in turn.

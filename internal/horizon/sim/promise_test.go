@@ -26,6 +26,12 @@ func TestHostsThatAreNotArmedCostTheFleetLess(t *testing.T) {
 	atMost(t, "skew", r.WorstSkew, horizon.DefaultTolerance)
 }
 
+func TestAHostThatIsTooFarForItsPromisesKeepsUp(t *testing.T) {
+	s := fleet(3, delayed(30*ms), armedBy+12*sec, cycles(4, 500*ms, 2500*ms)...)
+	s.ArmedEvery = 3
+	atMost(t, "skew a second after a resume", clean(t, s).WorstSettledSkew, 2*ms)
+}
+
 func TestAPromiseThatIsNotKeptIsCaught(t *testing.T) {
 	s := fleet(7, delayed(8*ms), armedBy+sec, Step{At: armedBy, Op: Stall, Host: 1, For: 100 * ms}, Step{At: armedBy, Op: Hit, Host: 1})
 	s.ArmedEvery = 6
