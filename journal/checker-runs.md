@@ -110,7 +110,7 @@ and four with 227 old or empty disks, one after another. Those had 552 faults an
 
 | Finding | Cause | Outcome |
 |---|---|---|
-| Three new members ran unarmed, and nothing said so. | Their agent came back with a disk from before a change of the key. It had to restart, and let them go as it ended. Twelve such faults with no change of the key showed nothing; with one, 1 of 10 did. | Mended in 20b3c998 |
+| Three new members ran unarmed, and nothing said so. | Their agent came back with a disk from before a change of the key. It had to restart, and let them go as it ended. Twelve such faults with no change of the key showed nothing; with one, 1 of 10 did. | Mended in 20b3c998. Then 36 such faults showed nothing. |
 | One host ended 600 ms ahead of the rest. | It was cut off in a pause, 0.84 s after another host's agent had stopped. Three earlier runs with clocks over 15 ms apart were never traced, and may have had this cause. | Mended in 26884a9c; shown in the simulator only |
 | A record was listed as a capture that was not read, and yet opened. | Its agent restarted meanwhile. | Mended in 7b2c4dd4 |
 | A request missed its deadline of 1 s before it reached its first handler. | Its sender in the fleet had added the tag, so it waited at a gate. Its agent was killed 0.64 s into that wait. | Open |
@@ -122,5 +122,7 @@ and four with 227 old or empty disks, one after another. Those had 552 faults an
 
 The first runs also had 13 flags that the manual allows: passes that said why they got no whole snapshot, and snapshots that lost a caller or were lost while they were storing. The storm now accepts those, and the short form does not.
 The second checker was likewise taught that a hit may be let go, that a kept stop may be private, and that a host which a command names as not reached may lack its change.
+
+A tenth storm, at dc94b81c with 50 agents, had 16 faults in pairs, 11,739 hits and 167 stacks. It broke no check, and had no burst.
 
 Not tried: Kubernetes, NATS, delay in the storm, and a host's loss of pages that were not synced.
