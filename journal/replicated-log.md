@@ -103,6 +103,12 @@ The founder's ticket names only the founder. With an empty home it has no key, s
 - **A leader that is cut off, and a disk that hangs,** were timed three times each in network namespaces, with `fsfreeze`. The disk leaves stops under a second of slack: its leader grants time for 2 s more, and the next waits those grants out.
 - **A host that is destroyed in an outage** once seemed to take 35 to 60 s to drop. Of five runs of its test, the first took 36.6 s and the others 16.6 to 17.0. The first test of a process also builds lull and its programs, which took 19 s there.
 
+## Heartbeats behind a large entry
+
+At first all of Raft's calls to a member shared one connection. Under the race detector, with twelve copies of a test on six cores, an entry of 8 MiB
+kept heartbeats waiting for 400 ms and more, and cost the lead in 6 of 24 runs. With a connection of their own for entries and copies of the state, that was 0 of 48.
+Such starved cores still delayed a heartbeat by up to 531 ms.
+
 ## Wrong guesses
 
 - `status` first showed the leader's last poll, at most 100 ms old. A member that had restarted within that time was still `ready`, so a script that restarts one after another took two down. The first test of an old disk hung on it. `status` now asks again.

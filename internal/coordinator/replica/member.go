@@ -82,7 +82,7 @@ type Member struct {
 	hasCompany atomic.Bool
 
 	mu      sync.Mutex // no other lock is taken under it
-	clients map[string]*rpc.Client
+	clients map[route]*rpc.Client
 	seeds   []string
 	awaited []string          // at the gate
 	answers map[string]answer // to the leader's last poll
@@ -98,7 +98,7 @@ type running struct {
 
 // Open reads what the disk says. The Member must then be Run.
 func Open(config Config) (*Member, error) {
-	m := &Member{Guard: config.Guard, config: config, clients: map[string]*rpc.Client{}, seeds: config.Seeds}
+	m := &Member{Guard: config.Guard, config: config, clients: map[route]*rpc.Client{}, seeds: config.Seeds}
 	m.ctx, m.stop = context.WithCancelCause(context.Background())
 	m.state = &state{member: m, db: config.State}
 	err := m.state.load()
@@ -302,11 +302,20 @@ func voters(configuration raft.Configuration) (all []string) {
 	return all
 }
 
-func (m *Member) client(address string) *rpc.Client {
+// A route is a connection to another member. Entries and copies of the state have
+// one of their own, since a heartbeat that waits behind megabytes costs the lead.
+type route struct {
+	address    string
+	isTransfer bool
+}
+
+func (m *Member) client(address string) *rpc.Client { return m.clientOn(route{address: address}) }
+
+func (m *Member) clientOn(r route) *rpc.Client {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.clients[address] == nil {
-		m.clients[address] = m.config.Dial(address)
+	if m.clients[r] == nil {
+		m.clients[r] = m.config.Dial(r.address)
 	}
-	return m.clients[address]
+	return m.clients[r]
 }

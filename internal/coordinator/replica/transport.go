@@ -140,7 +140,7 @@ func send[Request, Reply any](t *transport, method rpc.Method[Request, Reply], t
 	}
 	ctx, cancel := context.WithTimeout(t.member.ctx, timeout)
 	defer cancel()
-	*reply, err = method.Call(ctx, t.member.client(string(to)), request)
+	*reply, err = method.Call(ctx, t.member.clientOn(route{string(to), timeout == transferTimeout}), request)
 	return err
 }
 
