@@ -70,7 +70,7 @@ The last row is the price of [short steps](ramp-steps.md#half-a-step), which on 
 
 **Aborts after `clear`.** On 60 machines, ten aborts had come about 4 s after a `clear`. Here no phase of the 24 runs had any, the control included, and clocks were within 1.9 ms while the horizon lifted.
 So they were not reproduced, and these cores had room. Four seconds is about when lifting ends, and the load then rises from 0.57 to 1 within the last 40 ms of a short ramp. That was a guess at their cause.
-Sixty real machines later had no abort in the 10 s after any of six `clear`s, and 18 aborts and an election in a control of 45 s. So the first ten were most likely those machines' own.
+Sixty real machines later had no abort in the 10 s after any of six `clear`s, and 18 aborts and an election in a control of 45 s. That suggested that the first ten were those machines' own. But [a later run](sixty-machines.md#what-is-left) had 75 just as the horizon lifted, so the question is open.
 
 **A higher rate for a plain stop.** Pacing by the measured jitter, without the period, took the far fleet from 0.57 to 0.64 in one run each. Skew rose from 0.8 to 3.0 ms and CPU by 12%, and the simulated machines gained at most 0.005, so it was reverted.
 [Promises](promises.md) did better.
