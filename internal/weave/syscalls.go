@@ -5,7 +5,10 @@ package weave
 var syscallPlan = plan{
 	added: []string{"syscall.go"},
 	hooks: []hook{
-		{in: "RawSyscall6", at: entry, code: "if $0 <= SYS_WRITE { return lullResults(lullReadOrWrite($0, $1, $2, $3), $3) }"},
+		// Reads and writes skip the detour. This is not a function: a call costs a mispredicted return, and
+		// one that is inlined under -N overflows the stack that nosplit allows. The kernel leaves r2's register as it was.
+		{in: "RawSyscall6", at: entry, code: "if $0 <= SYS_WRITE { r1 = uintptr(runtime.LullDirectSyscall($0, $1, $2, $3, 0)); " +
+			"if r1 >= lullFirstError { err = Errno(-r1); r1 = ^uintptr(0) } else { r2 = $3 }; return }"},
 		{in: "RawSyscall6", at: entry, code: "if lullIsTimed($0) { return lullTimed($0, $1, $2, $3, $4, $5, $6) }"},
 		{in: "RawSyscall6", at: after("Errno"), code: "lullAfterSyscall($0, $lhs)"},
 		{in: "Syscall", at: entry, code: "lullBeforeSyscall($0)"},

@@ -19,23 +19,8 @@ func init() {
 // All of this package's system calls, and those of x/sys/unix, go through RawSyscall6. Their
 // arguments may point into the stack, so nothing on the way may grow that.
 
-// lullReadOrWrite is small enough to be inlined. After a system call, the processor mispredicts each return.
-//
-//go:nosplit
-//go:norace
-func lullReadOrWrite(trap, fd, buffer, size uintptr) int {
-	return runtime.LullDirectSyscall(trap, fd, buffer, size, 0)
-}
-
-//go:nosplit
-//go:norace
-func lullResults(result int, size uintptr) (r1, r2 uintptr, err Errno) {
-	const lastErrno = 4095
-	if -lastErrno <= result && result < 0 {
-		return ^uintptr(0), 0, Errno(-result)
-	}
-	return uintptr(result), size, 0 // the kernel leaves the register of r2 as it was
-}
+// lullFirstError is the lowest result that is an error's number, negated.
+const lullFirstError = 1<<64 - 4095
 
 //go:nosplit
 //go:norace
