@@ -36,14 +36,14 @@ func (c *copying) addBusy(g goroutine) {
 		c.keep(system.addr, c.g.Size)
 	}
 	for _, frozen := range c.frozen {
-		thread, sp := frozen.Copied(), frozen.Registers.SP()
-		if g.stack.Contains(sp) {
+		thread, sp, inStack := frozen.Copied(), frozen.Registers.SP(), frozen.Registers.NextPush()
+		if g.stack.Contains(inStack) {
 			c.busy = append(c.busy, thread)
 			thread.PC, thread.General[registerSP] = c.mem.Original(thread.PC, sp)
 			c.stacks = append(c.stacks, c.readStack(g, &thread))
 			return
 		}
-		if i := slices.IndexFunc(own, func(system goroutine) bool { return system.stack.Contains(sp) }); i >= 0 {
+		if i := slices.IndexFunc(own, func(system goroutine) bool { return system.stack.Contains(inStack) }); i >= 0 {
 			c.busy = append(c.busy, thread)
 			top := topOf(own[i].stack, threadStackBytes)
 			c.keep(top.Addr, top.Size)

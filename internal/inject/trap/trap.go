@@ -228,6 +228,10 @@ func (r *Registers) Operands() (words [cond.G + 1]uint64) {
 // SP returns the stack pointer.
 func (r *Registers) SP() uint64 { return r.General[cond.SP] }
 
+// NextPush returns an address that is in the thread's stack, as SP may not be:
+// a new thread's is the end of its empty stack, where another stack may start.
+func (r *Registers) NextPush() uint64 { return r.SP() - 1 }
+
 // G returns the address of the goroutine's runtime.g.
 func (r *Registers) G() uint64 { return cmp.Or(r.Goroutine, r.General[14]) }
 

@@ -126,7 +126,7 @@ func (x *setter) usesBuffer(start, end uint64) bool {
 	signalStacks := x.signalStacks()
 	return slices.ContainsFunc(x.threads, func(t target.Frozen) bool {
 		regs := t.Registers
-		if i := slices.IndexFunc(signalStacks, func(s stack.Span) bool { return s.Contains(regs.SP()) }); i >= 0 {
+		if i := slices.IndexFunc(signalStacks, func(s stack.Span) bool { return s.Contains(regs.NextPush()) }); i >= 0 {
 			var err error
 			if regs, err = x.process.stacks(x.tables, x.mem).Interrupted(signalStacks[i]); err != nil {
 				return true

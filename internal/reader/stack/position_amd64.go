@@ -117,11 +117,11 @@ func (r *Reader) locateRunning(g Goroutine) (*Position, error) {
 	// Threads are matched by stack, as their IDs differ between PID namespaces.
 	signalStack := r.SignalStack(g.M)
 	i := slices.IndexFunc(threads, func(t target.Frozen) bool {
-		return g.Stack.Contains(t.Registers.SP()) || signalStack.Contains(t.Registers.SP())
+		return g.Stack.Contains(t.Registers.NextPush()) || signalStack.Contains(t.Registers.NextPush())
 	})
 	if i >= 0 {
 		regs, inKernel := threads[i].Registers, threads[i].InKernel
-		if signalStack.Contains(regs.SP()) {
+		if signalStack.Contains(regs.NextPush()) {
 			if regs, err = r.interruptedBy(r.Memory.ToSymbols(regs.PC), signalStack); err != nil {
 				return nil, err
 			}
@@ -137,11 +137,11 @@ func (r *Reader) locateRunning(g Goroutine) (*Position, error) {
 	}
 	systemStack := r.goroutineIn(g.M, r.Layout.M.SystemG).Stack
 	if slices.ContainsFunc(threads, func(t target.Frozen) bool {
-		return systemStack.Contains(t.Registers.SP()) && r.isIn(r.Memory.ToSymbols(t.Registers.PC), "runtime.recovery")
+		return systemStack.Contains(t.Registers.NextPush()) && r.isIn(r.Memory.ToSymbols(t.Registers.PC), "runtime.recovery")
 	}) {
 		return nil, ErrSwitching // its saved position is being rewritten
 	}
-	isSeen := i >= 0 || slices.ContainsFunc(threads, func(t target.Frozen) bool { return systemStack.Contains(t.Registers.SP()) })
+	isSeen := i >= 0 || slices.ContainsFunc(threads, func(t target.Frozen) bool { return systemStack.Contains(t.Registers.NextPush()) })
 	if !isSeen && slices.ContainsFunc(threads, func(t target.Frozen) bool { return t.Unseen }) {
 		return nil, target.ErrRunning
 	}

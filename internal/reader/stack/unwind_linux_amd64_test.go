@@ -10,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-delve/delve/pkg/dwarf/regnum"
+
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/target"
 )
 
 var freezes = flag.Int("freezes", 200, "how often TestBusyGoroutinesCanBeUnwoundAtAnyMoment stops each build, at least")
@@ -123,10 +126,48 @@ func TestBusyGoroutinesCanBeUnwoundAtAnyMoment(t *testing.T) {
 func (x *subject) threadOf(g Goroutine) *Position {
 	for _, own := range []Goroutine{x.goroutineIn(g.M, x.Layout.M.SignalG), x.goroutineIn(g.M, x.Layout.M.SystemG)} {
 		for _, thread := range must.Get(x.Threads.Frozen()) {
-			if own.Stack.Contains(thread.Registers.SP()) {
+			if own.Stack.Contains(thread.Registers.NextPush()) {
 				return &Position{G: own.Addr, Regs: thread.Registers, Saved: thread.InKernel}
 			}
 		}
 	}
 	return nil
+}
+
+// withNewThread adds a thread, which comes first, to those of a process.
+type withNewThread struct {
+	Threads
+	added target.Frozen
+}
+
+func (w withNewThread) Frozen() ([]target.Frozen, error) {
+	threads, err := w.Threads.Frozen()
+	return append([]target.Frozen{w.added}, threads...), err
+}
+
+// A new thread's stack pointer is the end of its empty stack, where another stack may start.
+func TestANewThreadIsNotTakenForThatOfTheNextStack(t *testing.T) {
+	t.Parallel()
+	x := start(t, "optimised", "busy")
+	threads := x.Threads
+	for running := 0; running < 20; x.thaw() {
+		time.Sleep(time.Millisecond)
+		x.freeze()
+		for _, report := range x.reports {
+			x.Threads = threads
+			g, want, err := x.unwind(report.ID)
+			if g.Status != Running || err != nil {
+				continue
+			}
+			running++
+			for _, next := range []Span{g.Stack, x.SignalStack(g.M)} {
+				var added target.Frozen
+				added.Registers.PC, added.Registers.General[regnum.AMD64_Rsp] = x.Table.Func("runtime.clone").Entry, next.Start
+				x.Threads = withNewThread{threads, added}
+				if _, got, err := x.unwind(report.ID); err != nil || names(got) != names(want) {
+					t.Fatalf("got %s(%v), want %s", names(got), err, names(want))
+				}
+			}
+		}
+	}
 }
