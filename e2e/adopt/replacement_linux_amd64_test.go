@@ -1,6 +1,9 @@
 package adopt
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,9 +17,15 @@ import (
 func TestAReplacementThatStartsInAPauseGetsTheProbesPort(t *testing.T) {
 	r := newSite(t)
 	address, port := freeAddress(), freeAddress()
-	r.start(nil, "--probe", port+"=http://"+address, "--", "sh", "-c", `trap "exit 0" TERM; while :; do sleep 0.05; done`)
-	old := r.process(func(p api.Process) bool { return p.Name == "api1" }).PID
-	rig.Until(t, "it has begun its loop", func() bool { return len(childrenOf(old)) > 0 })
+	// The shell says which process it is, since its children are listed under its name too.
+	pidFile, old := filepath.Join(r.Dir, "pid"), 0
+	r.start(nil, "--probe", port+"=http://"+address, "--", "sh", "-c", `trap "exit 0" TERM; while :; do sleep 0.05; echo $$ >>"$0"; done`, pidFile)
+	rig.Until(t, "it has begun its loop", func() bool {
+		text, _ := os.ReadFile(pidFile)
+		_, err := fmt.Sscanln(string(text), &old)
+		return err == nil
+	})
+	r.process(func(p api.Process) bool { return p.Name == "api1" && p.PID == old })
 	r.Admin.Do("pause")
 	rig.Check(t, unix.Kill(old, unix.SIGTERM))
 	r.start(nil, "--probe", port+"=http://"+address+"/now", "--", service(), address)
