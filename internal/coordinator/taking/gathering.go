@@ -173,10 +173,12 @@ func (g *gathering) moment(place func(*copied) (snapshot.Block, error)) snapshot
 			member.Dump, err = place(c)
 		}
 		switch {
+		case err == nil && c.needsPause:
+			member.Lacks = fmt.Sprintf("%s; %s copies more", *c.lacks.Load(), g.wayToPause())
 		case err == nil:
 			member.Lacks = *c.lacks.Load()
 		case errors.Is(err, errTooLate):
-			member.Gap, member.Lacks = api.GapTooLate, err.Error()
+			member.Gap, member.Lacks = api.GapTooLate, fmt.Sprintf("%v; %s waits for every host", err, g.wayToPause())
 		case !c.isMade && (rpc.CodeOf(err) == rpc.NotFound || rpc.CodeOf(err) == rpc.Unavailable || c.Build == ""):
 			if member.Gap = g.Reach.Missing(c.Resident, err).Frames[0].Gap; member.Gap == api.GapUnreachable {
 				member.Lacks = "not copied, since its host did not answer"
@@ -188,4 +190,12 @@ func (g *gathering) moment(place func(*copied) (snapshot.Block, error)) snapshot
 	}
 	slices.SortFunc(moment.Members, func(a, b snapshot.Member) int { return cmp.Compare(a.Process.Name, b.Process.Name) })
 	return moment
+}
+
+// wayToPause says what the snapshot's user can type to have one in a pause.
+func (g *gathering) wayToPause() string {
+	if g.hit.Breakpoint == 0 {
+		return "`lull break --snapshot --pause`"
+	}
+	return "--pause"
 }

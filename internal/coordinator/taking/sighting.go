@@ -22,7 +22,7 @@ const (
 	servingLimit = time.Second
 )
 
-var errTooLate = errors.New("not copied, since its request went on before its host was reached; --pause waits for every host")
+var errTooLate = errors.New("not copied, since its request went on before its host was reached")
 
 // A sighting finds a request's processes while the fleet runs, and has each host glance at its own. Their copies are made later, from those glances.
 type sighting struct {

@@ -188,7 +188,7 @@ func (b *Buffer) copyGlance(g *Glance, whyUnforked error, from Source, options O
 	}
 	if g.fork == nil {
 		l.needsPause = true
-		l.lacks = fmt.Sprintf("only the %.1f MiB that matter most to its request were copied, since %v; --pause copies more", float64(snapshot.SizeOf(l.wanted))/(1<<20), whyUnforked)
+		l.lacks = fmt.Sprintf("only the %.1f MiB that matter most to its request were copied, since %v", float64(snapshot.SizeOf(l.wanted))/(1<<20), whyUnforked)
 	}
 	c, err := b.copyOf(from, l, options)
 	if g.fork != nil && !g.fork.isWhole() { // whatever it gave meanwhile may be wrong
@@ -222,7 +222,7 @@ func (g *Glance) layout() (l layout, err error) {
 	l.lacks = cmp.Or(l.lacks, g.parent.lacks)
 	if missed := without(within(g.parent.wanted, g.parent.written), read); len(missed) > 0 {
 		l.needsPause = true
-		l.lacks = fmt.Sprintf("%.1f MiB of its shared memory were not copied, since the fleet was running; --pause copies them", float64(snapshot.SizeOf(missed))/(1<<20))
+		l.lacks = fmt.Sprintf("%.1f MiB of its shared memory were not copied, since the fleet was running", float64(snapshot.SizeOf(missed))/(1<<20))
 	}
 	return l, nil
 }
