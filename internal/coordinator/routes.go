@@ -11,6 +11,16 @@ import (
 	"lull.example/lull/internal/readerapi"
 )
 
+// getHits shows that a snapshot was lost only once its breakpoint is armed again, since its user may send the request again at once.
+func (c *coordinator) getHits(ctx context.Context, request api.HitsRequest) (api.HitList, error) {
+	list, err := c.stacks.GetHits(ctx, request)
+	if err != nil || !c.taking.SettleFlawed(ctx, list.Hits) {
+		return list, err
+	}
+	c.breakpoints.AwaitGivenBack(ctx)
+	return c.stacks.GetHits(ctx, request)
+}
+
 func (c *coordinator) joinReader(ctx context.Context, request readerapi.JoinRequest) (api.None, error) {
 	return api.None{}, c.readers.Join(ctx, request, access.CallerOf(ctx).From)
 }
@@ -33,7 +43,7 @@ func (c *coordinator) routes() http.Handler {
 	api.Watch.Handle(mux, limit, look, c.pauses.Watch)
 	api.Wait.Handle(mux, limit, look, access.UntilRevoked(c.tickets, c.pauses.Wait))
 	api.GetBreakpoints.Handle(mux, limit, look, c.breakpoints.GetBreakpoints)
-	api.GetHits.Handle(mux, limit, look, c.stacks.GetHits)
+	api.GetHits.Handle(mux, limit, look, c.getHits)
 	api.GetStack.Handle(mux, limit, c.atWork(look), access.UntilRevoked(c.tickets, c.stacks.GetStack))
 	api.GetTree.Handle(mux, limit, c.atWork(look), c.stacks.GetTree)
 	api.GetLocals.Handle(mux, limit, c.atWork(look), c.stacks.GetLocals)

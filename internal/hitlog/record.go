@@ -21,7 +21,7 @@ type Record struct {
 	HitCondition string `json:"hit_condition,omitempty"`
 	Uncounted    bool   `json:"uncounted,omitempty"` // its hit count was never tested
 	Skipped      bool   `json:"skipped,omitempty"`   // a limit left it without its stack or message
-	// MissedTurn says that a stop was never shown. Its Note and LetGo then hold for every reading.
+	// MissedTurn says that a stop was never shown, or a snapshot never begun. Its Note and LetGo then hold for every reading.
 	MissedTurn bool `json:"missed_turn,omitempty"`
 	// Stack is stored and passed on unread, for as long as its owner's quota allows.
 	Stack []byte `json:"stack,omitempty"`

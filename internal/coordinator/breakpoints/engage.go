@@ -10,7 +10,7 @@ import (
 	"lull.example/lull/internal/hostapi"
 )
 
-// expectTimeout is how long a host may take to look for a new breakpoint's requests.
+// expectTimeout is how long a host may take to look for a new breakpoint's requests, or to arm an old one again.
 const expectTimeout = 2 * time.Second
 
 // needStops begins to engage the horizon for a breakpoint that needs it all along, until done is called.

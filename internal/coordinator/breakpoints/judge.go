@@ -128,3 +128,11 @@ func (c *Service) ClearFinished() {
 	}
 	c.Clock.UpdateDemand(0)
 }
+
+// AwaitGivenBack waits until the breakpoints whose snapshots have been lost are armed again.
+func (c *Service) AwaitGivenBack(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, expectTimeout)
+	defer cancel()
+	c.ClearFinished()
+	c.Hosts.AwaitAppliedByHeard(ctx, c.Orders.Get().Version)
+}

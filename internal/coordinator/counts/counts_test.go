@@ -97,6 +97,25 @@ func TestAHitIsStoredWithItsNumberAndOnlyOnce(t *testing.T) {
 	f.expect("2")
 }
 
+func TestAnUnlistedHitKeepsItsPlaceUntilItIsLetGo(t *testing.T) {
+	f := newFleet(t, "", 1)
+	held, later := passAt(1, 1), time.Now().Add(time.Hour)
+	held.Held = true
+	f.report("a", hitcount.Report{Epoch: 10, Wanted: 1}, held)
+	f.report("b", hitcount.Report{Epoch: 20, Wanted: 1}, passAt(2, 1))
+	unlisted := f.Unlisted(1, later)
+	if early := f.Unlisted(1, time.Now().Add(-time.Hour)); len(early) > 0 || len(unlisted) != 1 || unlisted[0].Host != "a" {
+		t.Fatalf("the unlisted hits are %+v, and those of an hour ago %+v", unlisted, early)
+	}
+	unlisted[0].LetGo = true
+	must.Succeed(t, f.hits.Keep("a", unlisted[0]))
+	if left := f.Unlisted(1, later); len(left) > 0 {
+		t.Errorf("%+v are still unlisted", left)
+	}
+	f.report("b", hitcount.Report{Epoch: 20, Decided: 1, Limit: 1, Wanted: 2}, passAt(3, 2))
+	f.expect("1", "3")
+}
+
 func TestAStopWhoseHostIsLostIsStillListed(t *testing.T) {
 	f := newFleet(t, "", 1)
 	held := passAt(1, 1)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"strconv"
 	"strings"
+	"time"
 
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitcount"
@@ -25,6 +26,7 @@ type promise struct {
 	Epoch  uint64        `json:"epoch"`
 	Place  uint64        `json:"place"`
 	Record hitlog.Record `json:"record"`
+	Made   time.Time     `json:"made,omitzero"`
 }
 
 // A savedBook has the stored form of the book at 0, and of each open entry at its epoch.
@@ -86,15 +88,34 @@ func (n *count) noteSaved() {
 
 func (n *count) promiseKey(id string) string { return store.Key(uint64(n.breakpoint)) + id }
 
-// unkeptPromises forgets those whose hits have been listed, and returns the others by id.
-func (n *count) unkeptPromises(tx *store.Tx) map[string]promise {
-	all, prefix := map[string]promise{}, n.promiseKey("")
+// storedPromises returns a breakpoint's by id. The hits of some may have been listed since.
+func storedPromises(tx *store.Tx, breakpoint int) map[string]promise {
+	all, prefix := map[string]promise{}, store.Key(uint64(breakpoint))
 	for key, p := range promises.From(tx, prefix) {
 		if !strings.HasPrefix(key, prefix) {
 			break
 		}
 		all[p.Record.ID] = p
 	}
+	return all
+}
+
+// Unlisted returns a breakpoint's hits that were numbered before some time, but that their hosts have yet to list. Each takes a place under --times.
+func (c *Counts) Unlisted(breakpoint int, before time.Time) (records []hitlog.Record) {
+	_ = c.db.View(func(tx *store.Tx) { // the database reports its own trouble
+		for id, p := range storedPromises(tx, breakpoint) {
+			if _, isListed := hitlog.NumberOf(tx, id); !isListed && p.Made.Before(before) {
+				p.Record.Host = p.Host
+				records = append(records, p.Record)
+			}
+		}
+	})
+	return records
+}
+
+// unkeptPromises forgets those whose hits have been listed, and returns the others by id.
+func (n *count) unkeptPromises(tx *store.Tx) map[string]promise {
+	all := storedPromises(tx, n.breakpoint)
 	maps.Copy(all, n.unsaved)
 	for id := range all {
 		if _, isListed := hitlog.NumberOf(tx, id); isListed {

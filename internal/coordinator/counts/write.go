@@ -241,7 +241,7 @@ func (w *write) list(c *call, p hostapi.WaitingPass, number uint64) {
 	record, place := p.Record, p.Record.Waits.Pass
 	record.Judgement = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(number)}
 	c.reply.Rulings[record.ID] = hostapi.CountRuling{Met: true, Number: number}
-	promised := promise{c.host, c.Report.Epoch, place, record}
+	promised := promise{c.host, c.Report.Epoch, place, record, time.Now()}
 	if p.Held {
 		w.promised[record.ID] = promised
 		promises.Put(w.tx, w.promiseKey(record.ID), promised)

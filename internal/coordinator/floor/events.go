@@ -100,6 +100,8 @@ type (
 		Why  string
 		// Stop has the fleet stopped for the step's user, if it runs and can be.
 		Stop bool
+		// IsAgentLost says that the cause is a fault, and nothing in the program.
+		IsAgentLost bool
 	}
 	// CancelStep gives up a step that could not begin.
 	CancelStep struct {
@@ -223,6 +225,8 @@ type (
 		Whole   bool   // it must fail if any process is lost on the way
 		After   uint32 // the pause whose resume needs the cores first
 		Note    string
+		// MetFault says that a record has too few steps because its pause or an agent was lost.
+		MetFault bool
 	}
 	// JobEnded has why the job kept nothing, if so.
 	JobEnded struct {

@@ -50,6 +50,7 @@ type job struct {
 
 	awaitsCopy bool // its first, which cannot begin while a step runs some process
 	isParting  bool // its user has vanished
+	lostAgent  bool // in a recorded step, which has ended its record
 }
 
 func (j *job) copies() bool { return !j.copyBy.IsZero() }
@@ -274,6 +275,7 @@ func (m *Machine) store(j *job) {
 	}
 	if j.failure != nil && j.moments > 0 {
 		store.Note = fmt.Sprintf("%d of %d steps were recorded: %v", j.moments-1, j.hit.Record, j.failure)
+		store.MetFault = j.lostAgent || slices.Contains([]error{ErrPauseEnded, errLostPause, errWithdrawn}, j.failure)
 	}
 	m.emit(store)
 }

@@ -158,6 +158,9 @@ func (m *Machine) pace() pacer.Pace {
 
 // giveUpStep leaves a user with the fleet stopped, if that is asked for. Nobody would look at a record's.
 func (m *Machine) giveUpStep(e FailStep) {
+	if j := m.recordOf(e.Step); j != nil {
+		j.lostAgent = e.IsAgentLost
+	}
 	if e.Stop && m.isStep(e.Step) && m.step.running {
 		m.emit(Stop{e})
 	} else {

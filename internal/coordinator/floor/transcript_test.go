@@ -113,6 +113,8 @@ func (s *stage) do(command string) {
 		s.send(Arrive{cmp.Or(step, s.steps), hit(api.HitStep)})
 	case "fail":
 		s.send(FailStep{Step: s.steps, Why: "its process exited", Stop: true})
+	case "agent-lost":
+		s.send(FailStep{Step: s.steps, Why: "its agent was lost", Stop: true, IsAgentLost: true})
 	case "cancel":
 		s.send(CancelStep{s.steps, errors.New("it could not begin")})
 	case "clear":
@@ -180,6 +182,9 @@ func (s *stage) describe() string {
 			parts = append(parts, "copy "+e.Hit.ID)
 		case Store:
 			parts = append(parts, fmt.Sprintf("store %d of %s%s", e.Moments, s.hitOf[e.Job], strings.TrimSuffix(": "+e.Note, ": ")))
+			if e.MetFault {
+				parts = append(parts, "for a fault")
+			}
 		case JobEnded:
 			parts = append(parts, strings.TrimSuffix(fmt.Sprintf("%s ends: %v", s.hitOf[e.Job], e.Err), ": <nil>"))
 		case StepEnded:

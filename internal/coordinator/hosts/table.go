@@ -258,6 +258,13 @@ func (t *Table) Next() <-chan struct{} { return t.changed.Next() }
 // Until waits for something that depends on which sessions there are, and which have caught up.
 func (t *Table) Until(ctx context.Context, done func() bool) error { return t.changed.Until(ctx, done) }
 
+// AwaitAppliedByHeard is AwaitApplied, but waits for no host that is silent or between sessions.
+func (t *Table) AwaitAppliedByHeard(ctx context.Context, version uint64) {
+	for _, link := range t.Connected() {
+		_ = link.changed.Until(ctx, func() bool { return link.Ctx.Err() != nil || link.version.Load() >= version || link.IsSilent() })
+	}
+}
+
 // AwaitApplied waits until every host that is connected, or is about to be again,
 // has applied a version of the orders, or has taken too long.
 func (t *Table) AwaitApplied(ctx context.Context, version uint64) {

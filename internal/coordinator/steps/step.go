@@ -112,7 +112,7 @@ func (c *Service) Run(s *floor.Step) {
 	c.depend(s, link)
 	switch {
 	case rpc.CodeOf(err) == rpc.Unavailable, err != nil && link != process.Link: // the thread may have moved all the same
-		c.Floor.Tell(floor.FailStep{Step: s.Step, Why: err.Error()})
+		c.Floor.Tell(floor.FailStep{Step: s.Step, Why: err.Error(), IsAgentLost: link != process.Link || link != nil && link.Ctx.Err() != nil})
 	case err != nil:
 		c.Floor.Tell(floor.CancelStep{Step: s.Step, Why: err})
 	case reply.NeedsFleet:
@@ -261,7 +261,7 @@ func (c *Service) depend(s *floor.Step, link *hosts.Link) {
 		select {
 		case <-s.Ctx.Done():
 		case <-link.Ctx.Done():
-			c.Floor.Tell(floor.FailStep{Step: s.Step, Why: "the agent of host " + link.Name + " was lost", Stop: true})
+			c.Floor.Tell(floor.FailStep{Step: s.Step, Why: "the agent of host " + link.Name + " was lost", Stop: true, IsAgentLost: true})
 		}
 	}()
 }

@@ -11,16 +11,20 @@ import (
 const retakenNote = "the breakpoint stays, so that its next pass can give a whole one"
 
 // review tells a snapshot's breakpoint how that has turned out: once it can be read, and again when it is stored.
-// If the next pass is to take its place, the moment's hit says so.
-func (t *taking) review(g *gathering, moment *snapshot.Moment) {
-	if !t.isRetaken && t.isReadEarly() {
-		var groups []string
-		shortfall := hostapi.Whole
-		for _, member := range moment.Members {
-			groups = append(groups, member.Process.Group)
-			shortfall = max(shortfall, g.members[member.Process.Incarnation].shortfall(member))
-		}
+// If the next pass is to take its place, the moment's hit says so. LacksSteps says that a fault has cut a record short.
+func (t *taking) review(g *gathering, moment *snapshot.Moment, lacksSteps bool) {
+	var groups []string
+	shortfall := hostapi.Whole
+	for _, member := range moment.Members {
+		groups = append(groups, member.Process.Group)
+		shortfall = max(shortfall, g.members[member.Process.Incarnation].shortfall(member))
+	}
+	switch {
+	case t.isRetaken:
+	case t.isReadEarly():
 		t.isRetaken = t.Review(t.ctx, moment.Hit.Breakpoint, groups, shortfall)
+	case t.record != "" && (lacksSteps || shortfall == hostapi.Lost):
+		t.isRetaken = t.Review(t.ctx, moment.Hit.Breakpoint, groups, hostapi.Lost)
 	}
 	if t.isRetaken {
 		moment.Hit.LetGo, moment.Hit.Note = true, joinNotes(moment.Hit.Note, retakenNote)

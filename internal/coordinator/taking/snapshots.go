@@ -18,6 +18,7 @@ import (
 	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/clock"
+	"lull.example/lull/internal/coordinator/counts"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
@@ -88,25 +89,6 @@ func isFault(failure error) bool {
 		return slices.Contains([]rpc.Code{rpc.Unavailable, rpc.NotFound, rpc.Conflict, readerapi.HostSilent}, coded.Code)
 	}
 	return errors.Is(failure, errRestarted) || errors.Is(failure, floor.ErrPauseEnded) || errors.Is(failure, context.Canceled)
-}
-
-// SettleAbandoned lists the outcome of each snapshot that a spent breakpoint waits for, once that is known. The agent of its hit may have ended.
-func (c *Service) SettleAbandoned(ctx context.Context) {
-	for id, intent := range c.Reach.Orders.Get().Intents.ByID {
-		if !intent.Spent || c.Blobs.Lacks(blobs.Snapshots) {
-			continue
-		}
-		c.Snapshots.TakeArrivals(c.Blobs.Arrivals())
-		for _, record := range c.Hits.Storing(id) {
-			if slices.ContainsFunc(c.Floor.Jobs(), func(j api.Job) bool { return j.Hit == record.ID }) {
-				continue
-			}
-			taken, err := c.awaitOutcome(ctx, record.ID)
-			if err == nil {
-				c.Hits.KeepSoon(record.Host, taken.Of(record), func(error) {}) // or else it is tried again
-			}
-		}
-	}
 }
 
 func (c *Service) GetBlock(_ context.Context, request readerapi.BlockRequest) ([]byte, error) {
@@ -181,6 +163,7 @@ type Service struct {
 	Ctx       context.Context // ends at shutdown
 	Hosts     *hosts.Table
 	Hits      *hits.Store
+	Counts    *counts.Counts
 	Snapshots *snapshots.Store
 	Readers   *readers.Pool
 	Recovery  *recovery.Service

@@ -194,7 +194,7 @@ func (t *taking) show(g *gathering) (hide func()) {
 	}
 	moment := g.moment(func(*copied) (snapshot.Block, error) { return snapshot.Block{}, nil })
 	moment.Hit.Kind, moment.Hit.Storing, moment.Hit.Note = api.HitSnapshot, true, joinNotes("", stacks.LacksOf(&moment)...)
-	t.review(g, &moment)
+	t.review(g, &moment, false)
 	t.audit([]snapshot.Moment{moment})
 	locate := func(incarnation uint64) (readerapi.Kept, error) { return g.members[incarnation].locate(draft) }
 	return t.Backlog.Show(&backlog.Readable{Draft: draft, Moment: moment, Locate: locate})
@@ -219,7 +219,7 @@ func (t *taking) place(kept *snapshots.Kept, c *copied) (snapshot.Block, error) 
 
 // finish stores the snapshot. Its hit has a note of all that it lacks, which begins with the floor's.
 func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
-	note := store.Note
+	note, metFault := store.Note, store.MetFault
 	t.moves.Wait()
 	kept, err := t.draft()
 	if err != nil {
@@ -235,7 +235,7 @@ func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
 		if _, err := place(g.members[g.hit.At.Incarnation]); err != nil && i == 0 {
 			return api.Hit{}, err
 		} else if err != nil {
-			note = fmt.Sprintf("only %d steps could be stored: %v", i-1, err)
+			note, metFault = fmt.Sprintf("only %d steps could be stored: %v", i-1, err), isFault(err)
 			break
 		}
 		kept.Moments = append(kept.Moments, g.moment(place))
@@ -254,7 +254,7 @@ func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
 	first := &kept.Moments[0]
 	kept.Held, kept.Private = t.held, t.job.Kind == api.JobRescue
 	first.Hit.Kind, first.Hit.Note = api.HitSnapshot, joinNotes(note, stacks.LacksOf(first)...)
-	t.review(t.moments[0], first)
+	t.review(t.moments[0], first, metFault)
 	if sources := t.sources(kept); len(sources) > 0 {
 		if places, err := t.Snapshots.Append(kept, snapshot.Pack(sources)); err == nil { // or else a checkout must serve
 			kept.Sources = places[0]

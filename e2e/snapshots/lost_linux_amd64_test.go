@@ -1,0 +1,79 @@
+package snapshots
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+)
+
+// recordUnstored sets a record of the router, and returns once its first moment has been copied. Nothing is stored until killReader is called.
+func (a atlas) recordUnstored() (b api.Breakpoint, killReader func()) {
+	b = rig.Ask[api.Breakpoint](a.Admin, "break", "router", route, "--record", "2")
+	killReader = a.haltReader()
+	a.ask(7)
+	rig.Must(a.Until(a.T.Context(), func(s api.Status) bool {
+		return slices.ContainsFunc(s.Jobs, func(j api.Job) bool { return j.Stage != api.Copying })
+	}))
+	return b, killReader
+}
+
+// A destroyed machine stays in the fleet by default, and only its agent would have listed the hit.
+func TestAHitOnASilentHostGivesItsBreakpointBack(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u := a.Admin
+	b, killReader := a.recordUnstored()
+	rig.Check(t, a.Hosts[1].LoseMemory())
+	killReader()
+	lost := awaitHits(u, b.ID)[0]
+	equal(t, "whether it says why it has no record, and leaves its breakpoint", !lost.Kept && lost.Note != "" && lost.LetGo, true)
+	a.launch(0, "router", 0, 0)
+	has(t, a.ask(8)(), "27c8")
+	equal(t, "the host of the next hit", awaitHit(u, b.ID, 1).Host, "h1")
+	equal(t, "the hosts", len(rig.Must(a.Status(t.Context())).Hosts), 2)
+}
+
+func TestARecordThatLosesACallerLeavesTheBreakpoint(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u := a.Admin
+	b, killReader := a.recordUnstored()
+	rig.Check(t, syscall.Kill(rig.Must(a.Hosts[0].AgentPID(t.Context())), syscall.SIGKILL))
+	killReader()
+	hit := awaitHits(u, b.ID)[0]
+	has(t, hit.Note, "front: ", "the breakpoint stays")
+	equal(t, "whether it is kept, and leaves its breakpoint", hit.Kept && hit.LetGo, true)
+	awaitArmed(u, b.ID)
+}
+
+// A script sends its request again as soon as it reads of the loss.
+func TestABreakpointIsArmedOnceItsSnapshotIsListedAsLost(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u, client := a.Admin, a.Admin.API()
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
+	killReader := a.haltReader()
+	has(t, a.ask(7)(), "24c7")
+	hit := awaitHits(u, b.ID)[0]
+	equal(t, "the breakpoints meanwhile", len(rig.Ask[api.BreakpointList](u, "breakpoints").Breakpoints), 0)
+	rig.Check(t, syscall.Kill(rig.Must(a.Hosts[0].AgentPID(t.Context())), syscall.SIGKILL))
+	killReader()
+	rig.Until(t, "its storing has ended", func() bool {
+		hit = rig.Must(api.GetHits.Call(t.Context(), client, api.HitsRequest{Breakpoint: b.ID})).Hits[0]
+		return !hit.Storing
+	})
+	equal(t, "whether it leaves its breakpoint", hit.LetGo, true)
+	has(t, a.ask(8)(), "27c8")
+	awaitHit(u, b.ID, 1)
+}
+
+func TestAPartialSnapshotWithNoBreakpointAdvisesWhatItsUserCanDo(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 110)
+	u := a.Admin
+	has(t, rig.Ask[api.Taken](u, "snapshot", "--group", "router").Hit.Note, "too many to fork", "; `lull break --snapshot --pause` copies more")
+}
