@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,16 +102,16 @@ func (e engineer) sendUntilHit(ctx context.Context, a *attempt, breakpoint int) 
 	const mostResends = 5
 	request := api.HitsRequest{Breakpoint: breakpoint, Mine: true, Wait: true}
 	for {
-		answered := make(chan struct{}, 1)
-		go func() {
-			_ = e.fleet.SendFreight(context.WithoutCancel(ctx), e.name, a.order) // one that fails before its breakpoint shows as a missing hit
-			answered <- struct{}{}
-		}()
+		answered := make(chan error, 1)
+		go func() { answered <- e.fleet.SendFreight(context.WithoutCancel(ctx), e.name, a.order) }()
 		list, err := e.awaitHits(ctx, request, answered)
 		if err != nil {
 			return api.Hit{}, err
 		}
-		why := "its request did not reach the breakpoint"
+		if len(list.Hits) == 0 && <-answered == nil && list.Incomplete == "" {
+			return api.Hit{}, fmt.Errorf("its request has passed breakpoint %d", breakpoint)
+		}
+		why := cmp.Or(list.Incomplete, "its request failed")
 		for _, hit := range list.Hits {
 			if !hit.LetGo || len(a.resent) >= mostResends {
 				return hit, nil
@@ -123,7 +124,7 @@ func (e engineer) sendUntilHit(ctx context.Context, a *attempt, breakpoint int) 
 }
 
 // awaitHits gives up if none has come a while after the request was answered, and no snapshot is on its way.
-func (e engineer) awaitHits(ctx context.Context, request api.HitsRequest, answered <-chan struct{}) (api.HitList, error) {
+func (e engineer) awaitHits(ctx context.Context, request api.HitsRequest, answered <-chan error) (api.HitList, error) {
 	for isOver := false; ; {
 		list, err := insist(ctx, api.GetHits, e.lull, request)
 		if err != nil || len(list.Hits) > 0 || isOver {

@@ -37,7 +37,7 @@ func (s *Stage) findGateway(ctx context.Context) (string, error) {
 	return "", errors.New("no gateway listens")
 }
 
-// SendFreight sends a user's request down fleettest.FreightRoute, and waits for the reply.
+// SendFreight sends a user's request down fleettest.FreightRoute, and waits for the reply. It fails unless the whole route has served the request.
 func (s *Stage) SendFreight(ctx context.Context, user string, order int) error {
 	body := fmt.Sprintf(`{"ID":%d,"Customer":%q,"Lane":1,"Weight":5,"Unit":"kg"}`, order, user)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+s.gateways[order%len(s.gateways)]+"/Freight", strings.NewReader(body))
@@ -45,12 +45,16 @@ func (s *Stage) SendFreight(ctx context.Context, user string, order int) error {
 		return err
 	}
 	request.Header.Set(token.TagHeader, user)
+	request.Header.Set("Fernhill-Timeout", "10s") // of fleet time; with none, a call to a destroyed machine waits until TCP gives up
 	reply, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err
 	}
 	defer reply.Body.Close()
-	_, err = io.Copy(io.Discard, reply.Body)
+	answer, err := io.ReadAll(reply.Body)
+	if reply.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %.100s", reply.Status, answer)
+	}
 	return err
 }
 
