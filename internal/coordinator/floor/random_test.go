@@ -113,15 +113,35 @@ func (r *referee) check(command string) error {
 	return nil
 }
 
-func play(commands []string) (transcript string, err error) {
-	r := referee{stage: newStage(), shown: map[string]bool{}, recorded: map[uint64]bool{}, barred: map[string]bool{}}
-	for _, command := range slices.Concat(commands, slices.Repeat([]string{"after 5h"}, 5), []string{"clock waits"}) {
-		err := r.check(command)
-		if transcript += command + " => " + r.describe() + "\n"; err != nil {
-			return transcript, err
+// turnsLeft counts those who have the fleet or wait for it: the holders, each hit in the queue, and each record or step.
+func (r *referee) turnsLeft() int {
+	turns := len(r.queue)
+	if len(r.holds) > 0 || r.stepper != "" { // a step that fails leaves its user with a hold
+		turns++
+	}
+	for _, j := range r.Jobs() {
+		if j.Kind == api.JobStep || j.Kind == api.JobRecord && j.Stage != api.Storing {
+			turns++
 		}
 	}
-	if r.clock.Paused || r.stepper != "" || len(r.recorded) > 0 || len(r.Jobs()) > 0 {
+	return turns
+}
+
+func play(commands []string) (transcript string, err error) {
+	r := referee{stage: newStage(), shown: map[string]bool{}, recorded: map[uint64]bool{}, barred: map[string]bool{}}
+	do := func(commands ...string) {
+		for i := 0; i < len(commands) && err == nil; i++ {
+			err = r.check(commands[i])
+			transcript += commands[i] + " => " + r.describe() + "\n"
+		}
+	}
+	do(commands...)
+	const wait = "after 5h" // every deadline passes, and the next ones count from then
+	for turns := r.turnsLeft(); turns > 0 && r.turnsLeft() > 0; turns-- {
+		do(wait)
+	}
+	do(wait, wait, "clock waits") // the copying of the last stop runs out, and then its storing
+	if err == nil && (r.clock.Paused || r.stepper != "" || len(r.recorded) > 0 || len(r.Jobs()) > 0) {
 		err = errors.New("left alone, the fleet does not resume")
 	}
 	return transcript, err
