@@ -99,10 +99,12 @@ type Fleet struct {
 	Admin User
 }
 
-// Start starts a fleet with no services. It sets the configuration's Lull, and its Dir if it has none.
+// Start starts a fleet with no services. It sets the configuration's Lull and Dir, if it has none.
 func Start(t testing.TB, config fleettest.Config) Fleet {
 	t.Helper()
-	config.Lull = Lull()
+	if config.Lull == "" {
+		config.Lull = Lull()
+	}
 	if config.Dir == "" {
 		config.Dir = Dir(t)
 	}

@@ -9,6 +9,8 @@ import (
 type Fault struct {
 	Reason string `json:"reason"`
 	Passes int    `json:"passes"`
+	// Members stands in for Passes if the reason is StartedUnarmed, since nothing counted those.
+	Members int `json:"members,omitempty"`
 }
 
 // The reasons for which passes are given up, whatever their condition.
@@ -26,6 +28,9 @@ const MayBeFreed = "the condition tested memory that may have been freed, since 
 
 // NoKnownOwner is the reason for passes that a breakpoint for some requests could not trace to any request.
 const NoKnownOwner = "their goroutine runs no handler, and no variable on that line has a request's context"
+
+// StartedUnarmed is the reason for the passes that a new member may have made before it could be armed.
+const StartedUnarmed = "no reader could read the symbols or the host had no room, so passes from before the arming are not listed"
 
 // Limits on the faults of one breakpoint. A reason may have a service's values in it.
 const (
@@ -45,6 +50,7 @@ func AddFaults(list []Fault, more ...Fault) []Fault {
 		}
 		if i := slices.IndexFunc(list, has); i >= 0 {
 			list[i].Passes += fault.Passes
+			list[i].Members += fault.Members
 		} else {
 			list = append(list, fault)
 		}

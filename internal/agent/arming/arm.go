@@ -138,7 +138,7 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 		case m.Local == nil:
 			s.Problem, s.Lacks = m.Note, true
 		case plan == nil:
-			s.Problem, s.Unsettled = err.Error(), true
+			s.Problem, s.Unsettled, s.Unplanned = err.Error(), true, true
 		case plan.Problem != "":
 			s.Problem, s.Lacks = plan.Problem, plan.Lacks
 		case m.Unguarded != "" && !intent.Force:

@@ -62,6 +62,13 @@ func (l *Table) Fail(breakpoint int, reason string) {
 	l.chargeFault(breakpoint, api.Fault{Reason: reason, Passes: 1})
 }
 
+// StartedUnarmed counts a member that began to run before a breakpoint could be armed in it.
+func (l *Table) StartedUnarmed(breakpoint int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.chargeFault(breakpoint, api.Fault{Reason: api.StartedUnarmed, Members: 1})
+}
+
 // CountCopy counts an undecided pass that has a copy, and returns how many this agent has had under the breakpoint's present condition.
 func (l *Table) CountCopy(breakpoint int) int {
 	l.mu.Lock()

@@ -23,6 +23,7 @@ type Site struct {
 	Problem   string
 	Lacks     bool // the member simply is not a program with that location
 	Unsettled bool // there was no plan or no room to be had, so the next arming tries again
+	Unplanned bool // of those two, it was the plan
 }
 
 // InTurn makes a change to the member's breakpoints, once those before it are done.
@@ -87,16 +88,13 @@ func (m *Member) Site(id int) (Site, bool) {
 	return s, tried
 }
 
-// HasUnsettledSite reports whether some breakpoint could not be armed, and is to be tried again.
-func (m *Member) HasUnsettledSite() bool {
+// UnsettledSites returns, by breakpoint, the sites that are to be tried again.
+func (m *Member) UnsettledSites() map[int]Site {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, s := range m.sites {
-		if s.Unsettled {
-			return true
-		}
-	}
-	return false
+	sites := maps.Clone(m.sites)
+	maps.DeleteFunc(sites, func(_ int, s Site) bool { return !s.Unsettled })
+	return sites
 }
 
 func (m *Member) SetSite(id int, s Site) {

@@ -195,10 +195,14 @@ func (k launchHooks) Release(ctx context.Context, p launch.Process) (mayRun bool
 	if k.config.Arming.Arm(m) {
 		k.config.Uplink.InventoryChanged()
 	}
-	if ctx.Err() != nil && (m.HasUnsettledSite() || !p.Inherited) { // a plan or the newest breakpoints may be missing
+	if !awaited { // a command's parent may be timing it
+		k.config.Arming.AwaitPlans(ctx, m)
+	}
+	if ctx.Err() != nil && (len(m.UnsettledSites()) > 0 || !p.Inherited) { // a plan or the newest breakpoints may be missing
 		return false
 	}
 	_ = k.config.Clock.AwaitTurn(ctx)
+	k.config.Arming.CountIfUnarmed(m)
 	return true
 }
 

@@ -40,7 +40,9 @@ export function warningsOf({ unarmed = [], unreached, warning, faults = [] }) {
       `not armed in ${members.slice(0, named).map(({ process }) => process).join(", ")}${members.length > named ? ` and ${members.length - named} more` : ""}: ${reason}`),
     unreached && `${count(unreached.length, "host")} may not have it yet`,
     warning,
-    ...faults.map((fault) => `${count(fault.passes, "pass")} in doubt: ${fault.reason}`),
+    ...faults.map(({ members, passes, reason }) =>
+      members ? `${count(members, "member")} started unarmed: ${reason}` : `${count(passes, "pass")} in doubt: ${reason}`,
+    ),
   ].map((text) => text && el("span", "aside warning", text));
 }
 
