@@ -176,3 +176,26 @@ func TestEachProgramOfAGroupHasItsOwnStatement(t *testing.T) {
 		equal(t, "that under a new name", place(release(t, "store", moved, true), agreed).Line, line+1)
 	}
 }
+
+func TestBuildsThatDifferOnALineAreBothArmedByANewBreakpoint(t *testing.T) {
+	t.Parallel()
+	for _, annotated := range []bool{true, false} {
+		with := func(statement string) *Process {
+			return release(t, "shop", strings.Replace(firstRelease, `step("price")`, statement, 1), annotated)
+		}
+		running, later := []*Process{with(`step("price")`), with(`step("cost")`)}, with(`step("discount")`)
+		line := lineMarked(firstRelease, "price")
+		spec := api.BreakpointSpec{Group: "shop", Location: fmt.Sprint("main.go:", line)}
+		statementOf := func(build *Process) string { return must.Get(build.Resolve(source.Pinned(spec, ""), "")).Statement }
+		agreed := must.Get(source.Agree(spec, statementOf(running[0]), statementOf(running[1])))
+		for i, build := range running {
+			found, err := build.Resolve(source.Pinned(spec, agreed), "")
+			must.Succeed(t, err)
+			equal(t, "the line", found.Line, line)
+			equal(t, "whether it says that builds differ", strings.Contains(found.Note, "differ"), i > 0)
+			equal(t, "the meaning after a new member's plan", must.Get(source.Agree(spec, agreed, found.Statement)), agreed)
+		}
+		_, err := later.Resolve(source.Pinned(spec, agreed), "")
+		wantError(t, err, "set it again")
+	}
+}

@@ -147,8 +147,9 @@ func (f Finder) findLine(file string, line int, pin source.Pin, closeness int) (
 			known, err = &pin.Statements[i], nil
 		}
 	}
+	isOther := false
 	if known != nil {
-		line, err = f.follow(*known, file)
+		line, isOther, err = f.followOrOther(*known, file)
 	} else if err == nil && len(pin.Own) > 0 {
 		line, err = f.followOwn(pin.Own[0], file)
 	}
@@ -162,10 +163,12 @@ func (f Finder) findLine(file string, line int, pin source.Pin, closeness int) (
 	if known == nil {
 		known = new(f.statementAt(file, line, found.Sites[0]))
 		known.Program, known.Closeness = f.programName(), closeness
+	} else if isOther {
+		notes = append(notes, "the group's builds differ there, so it is at the statement that each has on that line")
 	} else if line != known.Line {
 		notes = append(notes, fmt.Sprintf("its statement has moved from line %d to %d", known.Line, line))
 	}
-	if len(pin.Own) > 0 && known.Sum != "" && pin.Own[0].Sum != known.Sum {
+	if len(pin.Own) > 0 && !isOther && known.Sum != "" && pin.Own[0].Sum != known.Sum {
 		notes = append(notes, fmt.Sprintf("your copy of %s %s: its line %d is taken for the build's line %d", path.Base(file), api.OtherCopy, pin.Own[0].Line, known.Line))
 	}
 	found.Statement, found.Note = source.Encode(*known), strings.TrimPrefix(strings.Join(notes, "; "), "; ")

@@ -42,6 +42,20 @@ func (f Finder) follow(known source.Statement, file string) (int, error) {
 	return 0, fmt.Errorf("the statement that was at %s:%d when the breakpoint was set %s: set it again for this build", path.Base(file), known.Line, why)
 }
 
+// followOrOther is follow, but a build that lacks the statement may have one of its Others.
+func (f Finder) followOrOther(known source.Statement, file string) (line int, isOther bool, err error) {
+	line, err = f.follow(known, file)
+	if err == nil {
+		return line, false, nil
+	}
+	for _, other := range known.Others {
+		if line, errOther := f.follow(other, file); errOther == nil {
+			return line, true, nil
+		}
+	}
+	return 0, false, err
+}
+
 // followOwn returns the line that a statement of the user's copy of a file has in the build.
 func (f Finder) followOwn(own source.Statement, file string) (int, error) {
 	digest := f.Digest(file)

@@ -26,11 +26,24 @@ type Statement struct {
 	Function string `json:"function,omitempty"`
 	Shape    uint64 `json:"shape,omitempty"`
 	Offset   int    `json:"offset,omitempty"`
+	// Others are what the location meant in the other versions of the file that ran when the breakpoint was set.
+	// One of them counts only in a build that lacks this statement.
+	Others []Statement `json:"others,omitempty"`
 }
 
 // isOfProgram reports whether another statement is of the same program. One that an earlier release stored is of any.
 func (s Statement) isOfProgram(other Statement) bool {
 	return other.Program == "" || other.Program == s.Program
+}
+
+// addOther keeps what the same location means in another build of the file, unless that is nothing new.
+func (s *Statement) addOther(other Statement) {
+	isSame := func(known Statement) bool {
+		return known.Line == other.Line && known.Sum == other.Sum && (known.Sum != "" || known.Shape == other.Shape)
+	}
+	if !isSame(*s) && !slices.ContainsFunc(s.Others, isSame) {
+		s.Others = append(s.Others, other)
+	}
 }
 
 // A Pin is what a location carries besides the words of its user.
@@ -94,17 +107,20 @@ func decodeStatements(encoded string) (list []Statement) {
 }
 
 // Agree settles what a breakpoint means, from the Plan.Statement of each build that has
-// it, or from its own earlier answer. For each file the first counts. A full path means
+// it, or from its own earlier answer. For each file the first counts, and has the rest as its Others. A full path means
 // only the file that fits it best, and is refused if several services have one that fits as well.
 func Agree(spec api.BreakpointSpec, statements ...string) (string, error) {
 	var agreed []Statement
 	for _, encoded := range statements {
 		for _, next := range decodeStatements(encoded) {
+			ofFile := slices.IndexFunc(agreed, func(known Statement) bool { return known.File == next.File })
 			switch {
 			case len(agreed) == 0 || next.Closeness > agreed[0].Closeness:
 				agreed = []Statement{next}
+			case ofFile >= 0 && next.Closeness == agreed[ofFile].Closeness && next.isOfProgram(agreed[ofFile]):
+				agreed[ofFile].addOther(next)
 			case spec.Group != api.AnyGroup && slices.ContainsFunc(agreed, next.isOfProgram), next.Closeness < agreed[0].Closeness:
-			case !slices.ContainsFunc(agreed, func(known Statement) bool { return known.File == next.File }):
+			case ofFile < 0:
 				agreed = append(agreed, next)
 			}
 		}
