@@ -124,6 +124,14 @@ func HeldUntil(path string) (until time.Time, isHeld bool) {
 	return until, isHeld
 }
 
+// HoldEnd returns when a hold runs out, or ran out. It does not read the clock as HeldUntil does, which would end a pinned hold.
+func HoldEnd(path string) (end time.Time, err error) {
+	err = visitAs(path, os.O_RDONLY, unix.MAP_PRIVATE, func(p *Page) {
+		end = time.Now().Add(time.Duration(p.Curve().HoldUntil - p.Real()))
+	})
+	return end, err
+}
+
 func visit(path string, read func(*Page)) error {
 	return visitAs(path, os.O_RDWR, unix.MAP_SHARED, read) // whoever first reads a held clock notes when
 }

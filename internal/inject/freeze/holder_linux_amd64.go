@@ -79,8 +79,10 @@ func (h *holder) serve(agent *net.UnixConn) {
 	}
 	proc.SetPartner(pid)
 	ctx, gone := context.WithCancel(context.Background())
+	lapse := h.watchForLapse(ctx, pid)
+	defer lapse.Stop()
 	server := rpc.NewServer()
-	_ = server.RegisterName(serviceName, &service{holder: h, ctx: ctx}) // its methods are as rpc wants them
+	_ = server.RegisterName(serviceName, &service{holder: h, ctx: ctx, lapse: lapse}) // its methods are as rpc wants them
 	server.ServeConn(watchedConn{agent, gone})
 }
 
@@ -173,6 +175,7 @@ type service struct {
 	holder  *holder
 	ctx     context.Context // ends with the agent
 	freezes sync.Map        // of *freezing, by serial
+	lapse   *time.Timer     // see watchForLapse
 }
 
 // A Request has the arguments of most calls to a holder.
@@ -223,6 +226,7 @@ func (s *service) KeepPause(Request, *bool) error {
 	s.holder.mu.Lock()
 	defer s.holder.mu.Unlock()
 	s.holder.paused, s.holder.loose = true, nil
+	s.lapse.Reset(lapseLimit)
 	return nil
 }
 
