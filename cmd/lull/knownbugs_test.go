@@ -11,9 +11,7 @@ import (
 
 // untestedBugs are the known issues that no test can show on demand.
 var untestedBugs = []string{
-	"fork-leaves-traces",        // it is a race of microseconds
 	"breakpoint-delays-command", // only a benchmark shows it
-	"rare-stores-lost",          // what is left is the shapes that nobody has met
 }
 
 // markedBugs returns the bugs that some test expects to show.

@@ -60,6 +60,7 @@ func TestACommandsWaitToBeArmedIsErased(t *testing.T) {
 	if real := time.Since(began); real-took < delay/2 {
 		t.Errorf("the service saw %v of the %v that the command took", took, real)
 	}
+	t.Log("the service saw", took)
 	rig.Until(t, "the command's hit is there", func() bool { return strings.Contains(r.Admin.Do("hits"), "leaving") })
 }
 

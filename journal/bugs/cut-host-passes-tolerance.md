@@ -14,3 +14,4 @@ And one stall among the first rounds made every later step twice as long as that
 **Cost.** Engaging takes about twice as long on networks with a round of 4 to 17 ms.
 
 **Tests.** `TestAnIsolatedHostEndsHalfAStepApart` and `TestADaemonThatIsAwayNeverPassesTheTolerance` in internal/horizon/sim.
+`TestAHostThatIsCutOffAsAFarFleetEngagesStaysWithinTheTolerance` is expected to fail there.

@@ -11,4 +11,4 @@ It also has its parent's mapped files until it first runs. An `exec` ends the th
 
 **Narrowed.** If the agent has `CAP_SYS_NICE`, the fork inherits a real-time priority and keeps it until it has dropped its files. How much that helps was not measured.
 
-**Left.** No test in the repository shows this yet.
+**Test.** `TestAForkIsCollectedThoughItsParentHasRunAnotherProgram` in internal/inject/freeze shows the zombie, as an expected failure. The closed file is a race of microseconds, and has no test.

@@ -66,6 +66,8 @@ func TestMain(m *testing.M) {
 		go vforkAndOpen()
 	case "wave":
 		playWave(counter)
+	case "launcher":
+		playLauncher(counter)
 	case "glancer":
 		playGlancer(counter)
 	case "freezer":
