@@ -79,6 +79,7 @@ func (m *member) obtainKey(ctx context.Context, join ticket.Ticket) (seeds []str
 	if err == nil {
 		return seeds, nil
 	}
+	err = errors.New("the ticket names no other coordinator")
 	for tries, hailed := 0, []string(nil); ctx.Err() == nil; tries, hailed = tries+1, m.awaitHail() {
 		for _, address := range slices.Concat(hailed, seeds) {
 			if address == m.address {
@@ -94,7 +95,8 @@ func (m *member) obtainKey(ctx context.Context, join ticket.Ticket) (seeds []str
 			}
 		}
 		if tries == 1 {
-			slog.Warn("waiting for another coordinator to give this one the fleet's key", "addresses", seeds, "error", err)
+			slog.Warn("waiting for another coordinator to give this one the fleet's key; if these are gone, use a new ticket from `lull invite --coordinator`",
+				"addresses", seeds, "error", err)
 		}
 	}
 	return nil, ctx.Err()

@@ -70,3 +70,21 @@ func TestAnAbsentMemberIsReplacedOrForgotten(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplacementThatComesEarlyWaitsForThePlace(t *testing.T) {
+	g := newGroup(t, 3, 0)
+	g.confirm("before")
+	gone := g.nodes[0]
+	gone.stop()
+	g.nodes = g.nodes[1:]
+	g.until("the leader misses it", func() bool {
+		_, term := g.leader()
+		term.member.mu.Lock()
+		defer term.member.mu.Unlock()
+		last, polled := term.member.answers[gone.address]
+		return polled && last.Last.Index == 0 // no answer
+	})
+	g.add()
+	g.awaitReady(3)
+	g.expectEverywhere("before")
+}

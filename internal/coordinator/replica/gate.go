@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
 )
 
 // A member cannot tell whether its disk is old. It may have voted, or stored entries that were then committed,
@@ -71,6 +72,7 @@ func (m *Member) passGate() (verdict, error) {
 	heard := map[string]standing{m.config.Address: own}
 	var said []string
 	var isAbsent bool // so the leader will add it unasked
+	var sayFull sync.Once
 	for polls := 0; m.ctx.Err() == nil; polls++ {
 		v := judge(m.config.Address, heard)
 		isMember := slices.Contains(v.members, m.config.Address)
@@ -95,7 +97,9 @@ func (m *Member) passGate() (verdict, error) {
 		isMember = isMember || slices.Contains(judge(m.config.Address, heard).members, m.config.Address)
 		if !isMember && !isAbsent && len(heard) > 1 && polls > 0 {
 			err := m.askToJoin(v.members)
-			if err != nil {
+			if rpc.CodeOf(err) == rpc.Conflict {
+				sayFull.Do(func() { slog.Warn("waiting for a place among the coordinators", "reason", err) })
+			} else if err != nil {
 				return verdict{}, err
 			}
 		}

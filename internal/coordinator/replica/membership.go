@@ -19,7 +19,8 @@ const joinLimit = 10 * electionTimeout
 
 var errNotLeading = rpc.Errorf(rpc.Unavailable, "this coordinator does not lead")
 
-// askToJoin asks each member in turn, since only the leader can agree. It fails only if the leader refuses.
+// askToJoin asks each member in turn, since only the leader can agree. It fails only if the leader refuses:
+// for good with rpc.Invalid, or for now with rpc.Conflict.
 func (m *Member) askToJoin(members []string) error {
 	if len(m.config.Seeds) == 0 && m.state.position().Index > 0 {
 		return rpc.Errorf(rpc.Invalid, "the fleet's coordinators are %s, and %s is not one; to add it, use --join with a ticket from `lull invite --coordinator`",
@@ -29,7 +30,7 @@ func (m *Member) askToJoin(members []string) error {
 		ctx, cancel := context.WithTimeout(m.ctx, 2*electionTimeout)
 		_, err := admit.Call(ctx, m.client(address), m.config.Address)
 		cancel()
-		if err == nil || rpc.CodeOf(err) == rpc.Invalid {
+		if code := rpc.CodeOf(err); err == nil || code == rpc.Invalid || code == rpc.Conflict {
 			return err
 		}
 	}
@@ -49,8 +50,7 @@ func (m *Member) admit(ctx context.Context, address string) (api.None, error) {
 		return api.None{}, nil
 	}
 	if len(members) >= MaxMembers {
-		return api.None{}, rpc.Errorf(rpc.Invalid, "the fleet has %d coordinators (%s), which is the limit; to replace one, first run `lull forget ADDRESS`",
-			MaxMembers, strings.Join(members, ", "))
+		return api.None{}, m.refuseFourth(members)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*electionTimeout)
 	defer cancel()
@@ -67,6 +67,19 @@ func (m *Member) admit(ctx context.Context, address string) (api.None, error) {
 	return api.None{}, t.await(func() error {
 		return t.raft.AddNonvoter(raft.ServerID(address), raft.ServerAddress(address), 0, 0).Error()
 	})
+}
+
+// refuseFourth has a newcomer wait if a member is not ready, since one that stays silent loses its place after absenceLimit.
+func (m *Member) refuseFourth(members []string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, address := range members {
+		if address != m.config.Address && !m.answers[address].Running {
+			return rpc.Errorf(rpc.Conflict, "%s keeps its place until it has been silent for %v, or `lull forget %[1]s` is run", address, absenceLimit)
+		}
+	}
+	return rpc.Errorf(rpc.Invalid, "the fleet has %d coordinators (%s), which is the limit; to replace one, first run `lull forget ADDRESS`",
+		MaxMembers, strings.Join(members, ", "))
 }
 
 // watchMembers polls the others. It gives a vote to one that has caught up, and takes it from one that stays silent.

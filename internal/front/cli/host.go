@@ -61,7 +61,7 @@ func (o *coordinatorOptions) flags() *pflag.FlagSet {
 	flags.DurationVar(&o.idleLimit, "idle-limit", 0, "how long a pause lasts while its user does nothing and others wait (default 2m)")
 	flags.BoolVar(&o.unreachableIsGone, "unreachable-is-gone", false, "drop a host that nobody can reach, even if it had services; one that was only cut off returns with its clock ahead")
 	flags.StringVar(&o.goneCheck, "gone-check", "", "run this `program` with a silent host's name, machine id and boot id; exit 0 says that this boot has ended")
-	flags.Var(&o.snapshotDisk, "snapshot-disk", "the most disk that all snapshots take; one user's take a quarter of that `size` (default 10GB)")
+	flags.Var(&o.snapshotDisk, "snapshot-disk", "the most disk that all snapshots take; one user's take a quarter of that `size` (default: half of the disk's room, from 10GB to 40GB)")
 	flags.DurationVar(&o.snapshotLife, "snapshot-life", 0, "how long a snapshot is kept (default 24h)")
 	return flags
 }
