@@ -58,7 +58,7 @@ A trace of every call between the daemons found each of them. The first guess ha
 Beside snapshots and 100 captures and logpoints, on 32 quiet cores, old and new took turns three times. The old rate was 0.51 to 0.52, with 123 to 125 requests in a real second, and a hold of 1.07 to 1.09 s.
 [Performance](../docs/performance.md#captures-and-snapshots) has the new figures. On four threads the same crowd fills the cores, and the brake takes the rate to 0.20.
 
-**A copy that met a running process.** A tester's records on etcd, beside other records and snapshots, lost a copy in 2 of 217. The process had been frozen as the copy began, and was not a moment later.
+**A copy that met a running process.** A model tester's records on etcd, beside other records and snapshots, lost a copy in 2 of 217. The process had been frozen as the copy began, and was not a moment later.
 The code shows two ways: a snapshot's brief stop for its fork counted as frozen, and a step could ask for the fleet with a thaw still to come.
 Both are closed, and such a copy is made again. No test forces either.
 

@@ -27,7 +27,9 @@ type BreakpointSpec struct {
 	CaptureSize int `json:"capture_size,omitempty"`
 	// Snapshot copies the request's processes. Times is then 1 unless it is set.
 	Snapshot bool `json:"snapshot,omitempty"`
-	// Pause stops the fleet for that. The coordinator sets it for a group whose members cannot be copied as they run.
+	// Pause stops the fleet for that, so that all copies are of one moment. It is off because a crowd's pauses take most of the fleet's time.
+	// Turn it on to compare processes' states. The coordinator sets it for a group whose members cannot be copied as they run.
+	// See journal/snapshot-forks.md.
 	Pause bool `json:"pause,omitempty"`
 	// Record adds so many steps to the snapshot, which go into calls with Into.
 	Record int  `json:"record,omitempty"`
@@ -43,9 +45,11 @@ type BreakpointSpec struct {
 	Baggage Pairs `json:"baggage,omitempty"`
 	// Disabled keeps it out of every process, until it is enabled.
 	Disabled bool `json:"disabled,omitempty"`
-	// Force arms even a member that may block SIGTRAP unseen, which a breakpoint would then kill.
+	// Force arms even a member that may block SIGTRAP unseen. It is off because a breakpoint would then kill that member.
+	// Turn it on if you know that the call which lull names never blocks SIGTRAP. See journal/bugs/own-syscall-blocks-trap.md.
 	Force bool `json:"force,omitempty"`
-	// NewGroup accepts a group that has never had a member even if its name looks like a typing error.
+	// NewGroup accepts a group that has never had a member even if its name looks like a typing error. It is off because a breakpoint
+	// on a misspelt group never fires. Turn it on for a new group whose name is close to another's. See journal/sharing.md.
 	NewGroup bool `json:"new_group,omitempty"`
 	// For is how long the breakpoint lasts. Zero means the default.
 	For time.Duration `json:"for,omitempty"`

@@ -48,10 +48,13 @@ type Config struct {
 	Advertise string // where others reach it, if not at Listen
 	// Join is a ticket of the fleet that this coordinator belongs to. Without one, an empty home founds a fleet.
 	Join string
-	// Restore is a backup to start from. Alone starts from the home's own state, without the other coordinators.
+	// Restore is a backup to start from.
 	Restore string
-	Alone   bool
-	// Recover does what `lull recover` does, whenever the disk turns out to be old or empty.
+	// Alone brings back a fleet that has no quorum, from this home's own state. It is off because whatever only the other coordinators
+	// had is lost. Turn it on once, when those are gone for good. See journal/switches.md.
+	Alone bool
+	// Recover does what `lull recover` does whenever the disk turns out to be old or empty, so that nobody has to. It is off because a newer
+	// disk or a backup would bring back more. `lull up` turns it on, since its fleet has no operator. See journal/switches.md.
 	Recover bool
 	// TightestTimeout is the fleet's shortest election timeout, which sets how far clocks may differ.
 	TightestTimeout time.Duration
@@ -63,11 +66,14 @@ type Config struct {
 	HoldLimit     time.Duration // how long a hold lasts unless it is extended
 	IdleLimit     time.Duration // how long a hold lasts while its user does nothing and others wait
 	Snapshots     snapshots.Limits
-	// UnreachableIsGone drops a host that nobody can reach, even if it had services.
+	// UnreachableIsGone drops a host that nobody can reach, even if it had services, so stops return by themselves. It is off because a host
+	// that was only cut off returns with its clock ahead. Turn it on where no such machine ever returns. See journal/gone-hosts.md.
 	UnreachableIsGone bool
-	// GoneCheck, if it is set, gives the platform's word on a silent host.
+	// GoneCheck gives the platform's word on a silent host, which then leaves safely and by itself. It is off because only the operator
+	// knows how to ask. Set it wherever machines are destroyed with their services running. See journal/gone-hosts.md.
 	GoneCheck inquest.Check
-	// Certificate, if it is set, returns the one that browsers get.
+	// Certificate returns the one that browsers get, in place of a self-signed one at which they warn. It is off because lull has none
+	// that they trust. Set it if you have one for the coordinators' names. See journal/page-as-debugger.md.
 	Certificate func() *tls.Certificate
 	// Saved says that its snapshot came in a file, which whoever has may read.
 	Saved bool

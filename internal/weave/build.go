@@ -148,6 +148,8 @@ func buildFlags(self string, env goEnv, args []string) ([]string, error) {
 		return nil, errors.New("lull build needs the standard compiler: take out -compiler")
 	}
 	flags := []string{toolexecFlag(self)}
+	// --debug-main keeps every line and variable of the main module. It is off because that code then takes up to three times the CPU.
+	// Turn it on when lull refuses a line, a value or an assignment that you need. See journal/values.md.
 	if given("debug-main") {
 		if given("gcflags") {
 			return nil, errors.New("--debug-main sets -gcflags, and yours would replace it: leave it out, and add -N -l to your -gcflags")

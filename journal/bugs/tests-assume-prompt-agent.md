@@ -7,7 +7,7 @@ Found by running the tests with their daemons stopped at random for 10 to 200 ms
 | `TestCaptureAloneExplainsAFailedCall` | In 1 run of 20, `ctx` lacked its metadata | The thread had copied itself, which takes less. The reply had waited, so the callers were there, and the test took the capture for a whole one. | It already sent requests until a capture had its callers. It now also reads whether the thread copied itself, and waits for each request's own hit. |
 | `TestHitsHaveTheirRequestsTrace` | Half of its 21 hits were unread | It sent them in one quick run, which is [an open bug](starved-agent-leaves-hits-unread.md) with a test of its own. | It waits for each hit before the next request. |
 
-lull did what the manual says in both, and no assertion has changed. A reviewer judged both changes to be easings all the same: one paces its requests, and the other has one more reason to try again.
+lull did what the manual says in both, and no assertion has changed. A model reviewer judged both changes to be easings all the same: one paces its requests, and the other has one more reason to try again.
 So the strict forms are back. `TestHitsOfAQuickRunHaveTheirRequestsTrace` does not wait, and fails for anything but hits that are unread after the stub has counted a late agent, which is an expected failure.
 The other test reports each second try as [a bug](late-agent-cuts-capture.md), and makes one only if it is shown that a daemon was late.
 

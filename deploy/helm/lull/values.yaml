@@ -19,6 +19,8 @@ readers: 1
 # The longest pause that a deleted pod outlasts. It is added to each pod's grace period.
 longestPause: 20m
 # What becomes of a new pod while no webhook answers: Start, outside the fleet, or Refuse.
+# With Refuse no pod escapes that way. It is off because an outage of lull then blocks every rollout in the enrolled namespaces.
+# Turn it on if a pod that notices a pause is worse than one that starts late. See journal/switches.md.
 withoutWebhook: Start
 
 clusterDomain: cluster.local

@@ -115,6 +115,8 @@ func coordinatorCommand() *cobra.Command {
 	var options coordinatorOptions
 	cmd := &cobra.Command{Use: "coordinator", Short: "Run a coordinator; clients with its home administer the fleet", Args: takes(0, 0)}
 	cmd.Flags().AddFlagSet(options.flags())
+	// With --no-reader a supervisor can limit the reader's memory by itself. It is off because nothing can be read without a reader.
+	// Turn it on if `lull reader` runs apart, as in the systemd units. See journal/switches.md.
 	cmd.Flags().BoolVar(&options.noReader, "no-reader", false, "start no reader, because \"lull reader\" runs apart")
 	cmd.Flags().StringVar(&options.join, "join", "", "a `ticket` from \"lull invite --coordinator\", to be one of that fleet's three; give it at every start (default: $"+up.TicketVariable+")")
 	cmd.Flags().StringVar(&options.restore, "restore", "", "start as a lone coordinator, from a `file` that \"lull backup\" made")
@@ -162,6 +164,8 @@ func agentCommand() *cobra.Command {
 	cmd.Flags().StringVar(&options.name, "name", "", "this host's name in the fleet (default: the machine's)")
 	cmd.Flags().StringVar(&options.listen, "listen", "", "the agent's `host:port`, for TCP and UDP (default: a free port on the interface that leads to the coordinator)")
 	cmd.Flags().StringVar(&options.advertise, "advertise", "", "the `host:port` at which others reach the agent, if that differs")
+	// --allow-user lets services run as their own users. It is off because any service can stop the whole fleet.
+	// Turn it on for the users that you trust with that. See journal/switches.md.
 	cmd.Flags().IntSliceVar(&options.users, "allow-user", nil, "let this `uid` use \"lull run\" too; the agent then needs root or CAP_SYS_PTRACE")
 	cmd.Flags().Var(&options.snapshotMemory, "snapshot-memory", "the most memory that this host lends to snapshots at a time; a process beyond that `size` is copied in part (default 256MB)")
 	cmd.Flags().StringVar(&options.podDir, "pod-dir", "", "serve a Kubernetes node's pods through this `folder`")
@@ -204,6 +208,8 @@ func runCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&request.Probes, "probe", nil, "have the agent answer probes, also during a pause: `LISTEN=TARGET`, as in :9090=http://127.0.0.1:8080/healthz or :9091=tcp://127.0.0.1:5432")
 	socket := cmd.Flags().String("socket", "", "the agent's socket, in a pod, which has no home")
 	cmd.Flags().StringVar(&request.Permit, "permit", "", "what the node's plugin gave this container")
+	// With --or-outside a fault of lull's never keeps a service from starting. It is off because that service then notices pauses.
+	// The node's plugin turns it on, since in a cluster `lull status` names such pods. See journal/switches.md.
 	orOutside := cmd.Flags().Bool("or-outside", false, "if the command cannot join the fleet, run it all the same")
 	for _, name := range []string{"socket", "permit", "or-outside"} {
 		cmd.Flags().Lookup(name).Hidden = true

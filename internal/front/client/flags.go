@@ -156,6 +156,8 @@ type Into struct{ Remote, Libraries bool }
 func IntoFlags(flags *pflag.FlagSet) *Into {
 	var into Into
 	flags.BoolVar(&into.Remote, "remote", false, "run the request to a handler in another service: the next one, or one of GROUP")
+	// --libraries lets a step end in a library. It is off because a step then reaches a handler or a callback only through all of the
+	// library's lines. Turn it on to debug the library itself. See journal/stepping.md.
 	flags.BoolVar(&into.Libraries, "libraries", false, "end in a library's function too, and not only in the program's own code")
 	return &into
 }

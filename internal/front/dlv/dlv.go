@@ -28,9 +28,15 @@ const maxRequestBytes = 1 << 20
 type Server struct {
 	Connect func() (*rpc.Client, error)
 	// Log gets what Delve's API has no place for, such as a breakpoint's warnings.
-	Log                           *render.Printer
-	Group                         string
-	Mine, Snapshot, LibraryFrames bool
+	Log   *render.Printer
+	Group string
+	Mine  bool
+	// Snapshot makes breakpoints hold nobody. It is off because an editor's user expects to step and to set variables.
+	// Turn it on for a fleet that others use. See journal/switches.md.
+	Snapshot bool
+	// LibraryFrames shows every frame. It is off because libraries make up most of a stack across services.
+	// Turn it on to debug a library. See journal/switches.md.
+	LibraryFrames bool
 }
 
 // Listen opens a port on loopback. Delve's API has no login, so any other would lend the user's ticket to the network.
