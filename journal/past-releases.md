@@ -1,6 +1,76 @@
-# What changed in the first four releases, in full
+# What changed in each release, in full
 
 The changelog keeps only what a user must do or gains.
+
+## Fifth release
+
+[The changelog](../CHANGELOG.md) has the steps of this upgrade, and what scripts may notice.
+
+### Added
+
+- A [record](../docs/snapshots.md#record-steps) goes on through colleagues' records, stops, steps and pauses, and holds a far fleet for under half as long.
+- The default `--snapshot-disk` [grows with the disk](../docs/snapshots.md#limits), up to 40GB.
+- Steps, stacks and the first breakpoint are [quicker](../docs/performance.md#what-an-engineer-waits-for), most of all on distant hosts. Builds are [prepared ahead](../docs/inspecting.md#symbols) of their first breakpoint.
+- `lull mcp` lets [a coding agent](../docs/editors.md#coding-agents) list requests, take snapshots and read them.
+- `lull dlv` serves [Delve's API](../docs/editors.md#goland-and-delve), which GoLand speaks. In other editors, goroutines are threads, Pause shows frames, and the console takes the prompt's commands.
+- [`lull calls`](../docs/symptoms.md#finished-calls) shows what a picked or tagged request has sent and got back. `lull steps --changes EXPR` finds where a value changed.
+- [`break GROUP error`](../docs/breakpoints.md#errors) fires where a handler fails. [`--header`, `--query` and `--baggage`](../docs/breakpoints.md#pick-requests) pick one customer's requests in any service.
+- A stop with `--mine` or `--trace` [costs the fleet nothing until its request enters](../docs/protocol.md#stops-that-wait-for-their-request), and `lull catch-up` gains time meanwhile. That request first waits at its entry for as long as stops take to turn on.
+- A waiting stop [slows a far or large fleet less](../docs/protocol.md#promises), since hosts that it is not armed on no longer hold the others back as much.
+- A snapshot [no longer pauses the fleet](../docs/snapshots.md#with-and-without-a-pause), and works while other hosts are silent or a colleague steps. One that is lost to a fault does not use up its breakpoint.
+- `lull requests --older 2s` lists [stuck requests](../docs/symptoms.md#requests-in-flight), the line at which each waits, and deadlocks, with no pause.
+- `lull snapshot --request ID` or `--group G` takes a snapshot with no breakpoint, and `continue --keep` keeps a pause by hand.
+- [The web page](../docs/web-page.md) is a debugger: click a line to set a snapshot, capture or logpoint, browse goroutines and globals, search all hits, and follow a colleague's steps. `--tls-cert` gives it your own certificate.
+- `goroutines` takes `'*'`, needs no pause, and shows requests and waits. Generated stubs and gRPC interceptors are folded. `status` says how a service crashed.
+- `lull invite --role snapshot` makes a user who may capture, log and take snapshots, but not hold the fleet.
+- [Three coordinators](../docs/operating.md#three-coordinators) outlive the loss of any one machine, with no step by anyone, and a replacement takes its place. `lull backup` works while the fleet runs.
+- Stacks, `--mine` and steps [cross](../docs/links.md) NATS, Kafka, hashicorp/raft, etcd's log, fasthttp, fiber, and services in any language that propagate traces.
+- A pool's worker leads to the request that [handed over its job](../docs/links.md#cross-a-channel), with no context. `lull tree` names the database and the query that a goroutine waits for.
+- A snapshot can be read as soon as its processes have forked. It leaves out garbage, and a process that is too large fills its host's `--snapshot-memory`, where it kept 16 MiB.
+- Snapshots [queue fairly](../docs/snapshots.md#when-many-ask-at-once) under overload, in place of being cut short, and no longer put the brake on the fleet's clock.
+- Lag of over 30 s is [repaid by itself](../docs/protocol.md#repaying-lag), and with `--step-wall-clock` 15 minutes take under an hour. `status`, `doctor` and the page warn from a minute of lag.
+- [Kubernetes](../docs/kubernetes.md): a Helm chart, enrolment by a label with no edit to any manifest, and `lull login --kubernetes`. Probes, deletions, rollouts and drains wait out a pause.
+- `lull coordinator --gone-check PROGRAM` [asks your platform](../docs/operating.md#ask-the-platform) whether a silent host has ended. The host then leaves by itself, and a pause outlasts it.
+- A stop whose pause a lost host or coordinator ends is first [kept as a snapshot](../docs/operating.md#lost-hosts).
+- `lull status` [names whose work](../docs/sharing.md#see-who-slows-the-fleet) has cost the fleet time. Captures and logpoints no longer slow the clock on a host with room.
+- A hot capture or logpoint takes [under half the CPU](../docs/performance.md#busy-hosts) on a busy host. A logpoint on a request's fan-out [keeps its messages](../docs/breakpoints.md#the-cpu-budget).
+- While others wait, a stop that its user [leaves idle](../docs/sharing.md#holds) for two minutes becomes a snapshot. A script that must hold the fleet for longer uses `lull pause --for`. [Editors](../docs/editors.md#on-a-shared-fleet) say what a stop costs, and offer snapshots.
+- A pass that cannot be judged is [listed as undecided](../docs/breakpoints.md#undecided-passes), with its id, time, reason and any copy. A flood of such passes is one entry that counts them.
+
+### Fixed
+
+- A Go command is no longer 2 s late on a host that was cut off long before.
+- The default build no longer drops an inlined call's store that the next line overwrites, which made a variable show its earlier value.
+- Clocks stay within 15 ms if a host is cut off, or its agent is away, while stops are being turned on or off. [Far fleets have a wider bound](../docs/protocol.md#failures), which is half of what it was.
+- A pause no longer grows the buffers of streams between members, which made later writes wait longer.
+- A pipe that a Go service closes ends at once, even while a command that it started waits for the agent.
+- A process that may have fetched its work, with its own calls or through C, is no longer shown as [a plain root](../docs/caller-context.md#gaps).
+- A pause no longer loses a closed sender's last data when its receiver has no room. The pause ends first, and its stop is kept.
+- A step out of a goroutine ends after its starter's wait, even if the starter had yet to reach that. A step's end and a stack's first frame say when their line is inferred. In generic code, what a literal captures has its true type in the default build.
+- On busy cores, a step out of a goroutine no longer overshoots the goroutine that waits for it. `break` outlasts an agent that dies as it is asked.
+- Hit counts are exact through lost disks and hosts, and passes that waited are numbered by their times. A count no longer keeps a dead host in the fleet, and the coordinator's work no longer grows with the hosts that have left.
+- `lull doctor` and `lull break` no longer call a member behind a Service's address, or a sidecar, an outsider. `doctor` needs no `/tmp`.
+- A snapshot or a stop whose condition needs a reader no longer pauses the fleet at each pass. A condition on `ctx.Err()` sees an abandoned call. A breakpoint waits for a stripped launcher to exec its service.
+- Hits that the coordinator has yet to get are listed even if their agent's disk is lost.
+- The systemd units restart a daemon however often it ends.
+- A process that gets its work over a connection that it dialled, or that accepts without package `net`, is no longer shown as a stack's root.
+- `step --remote` names the servers without hooks that it passed over.
+- A program whose exec outlived its agent turns stops off until it is restarted, where it noticed them. Alarms and timerfds stay on fleet time after a failed exec.
+- A step or a record outlasts a daemon's stall as a pause does, and `until` outlasts the restart of its own agent.
+- A hold that runs out clears all of its user's stopping breakpoints, so someone who has left holds the fleet only once.
+- A step no longer uses up another user's `--times`, `--snapshot` or `--record`. A hit that gave way to it has `let_go`, and a later pass takes its place, so scripts that count hits should leave those out.
+- `lull dap` works with editors that name files by URI.
+- `--unreachable-is-gone` drops a host whose address was reused, or that was destroyed while the coordinator was down. `lull break` waits 1 s for a silent host, not 20 s.
+- A hit whose condition may have read freed memory [says so](../docs/expressions.md#conditions), and such misses are counted.
+- A breakpoint on code that the program has patched is refused. It killed the service before.
+- A capture outlives a process that ends before its agent comes. A late agent reads a process's 16 copies, and a flood leaves a quiet breakpoint its copy.
+- `--trace` fires in a pool's worker. `--mine` and `--trace` count the passes whose request they cannot find.
+- A value, line or condition that lull has [inferred from optimised code](../docs/variables.md#inferred-values) says so, in text, JSON, editors and the page.
+- Expressions know cgo's names, such as `C.int(n)`, `C.FAST` and `C.GoString(p)`.
+- Variables are read under `GOEXPERIMENT=nodwarf5`, Orchestrion works as a second `-toolexec`, and `-trimpath` works with cgo. A call in a `synctest` bubble reads its clock.
+- A pointer is no longer called freed because of collections before its declaration. A condition no longer reads a dropped store through a global pointer.
+- A snapshot or a kept stop has the strings, errors and slices that `set` made. They read as "not captured" before.
+- `lull restart` goes on to a group's next member when a wrapper script leaves out a program, and does not wait for blocked output.
 
 ## Fourth release (b451e66)
 
@@ -26,7 +96,7 @@ Restart the daemons, and rebuild and restart your services. This release fixes m
 
 1. Clear all breakpoints first. An older agent may not understand this release's hits, and each pass then waits half a second.
 2. Afterwards, rebuild services with the older `lull build`, and restart them. On 8092e76, `lull audit --last N` shows only the newest of the entries that this release wrote.
-   It also cannot read all of a hit or snapshot of this release's builds: it shows some variables as optimised away, and some callers as untraced. Read those before you go back.
+   No older release opens this release's snapshots or saved files. 8092e76 also cannot read all of a hit of this release's builds: it shows some variables as optimised away, and some callers as untraced. Read those before you go back.
 3. For 1920e80 or earlier you need the databases that you copied [before leaving it](#upgrading-from-the-second-release). If anyone was revoked since, remove `identity.pem` first, and invite
    every user and host again. Otherwise a ticket that a later release issued may work again, though it was revoked.
 
