@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 
@@ -38,12 +39,27 @@ func (p *parser) text(node *yaml.Node, what string) (string, error) {
 	if strings.ContainsRune(value.Value, 0) {
 		return "", p.errorAt(node, "%s has a zero byte, which cannot be passed to a program", what)
 	}
+	if !strings.HasPrefix(value.ShortTag(), "!!") || value.Anchor != "" && value.Value == "" && isNull(value) { // YAML has dropped the first word
+		return "", p.errorAt(node, "%s starts with ! or &; put quotes around it", what)
+	}
 	if unquoted := value.Style == 0; unquoted && strings.ContainsRune(value.Value, '\u00a0') {
 		return "", p.errorAt(node, noBreakAdvice)
 	} else if unquoted && strings.IndexAny(value.Value, "“‘") == 0 {
 		return "", p.errorAt(node, `%s starts with a curly quote; use straight ones (")`, what)
 	}
 	return value.Value, p.count(node)
+}
+
+// afterComma returns the b of {K: a,b}, which YAML takes for a key with no value. It returns nil if the mapping has no such key.
+func afterComma(mapping *yaml.Node) *yaml.Node {
+	for i := 2; i < len(mapping.Content); i += 2 {
+		before, key, value := mapping.Content[i-1], mapping.Content[i], mapping.Content[i+1]
+		follows := key.Line == before.Line && key.Column == before.Column+utf8.RuneCountInString(before.Value)+len(",")
+		if follows && value.Value == "" && isNull(value) {
+			return key
+		}
+	}
+	return nil
 }
 
 // An entry is one key of a mapping, and its value.

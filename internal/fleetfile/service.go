@@ -225,6 +225,9 @@ func (p *parser) env(node *yaml.Node) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	if rest := afterComma(resolve(node)); rest != nil {
+		return nil, p.errorAt(rest, "the comma before %.40q ends a value; put quotes around a value that has commas", rest.Value)
+	}
 	var env []string
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		if name == "" || strings.ContainsAny(name, "=:") {
