@@ -25,6 +25,15 @@ const (
 	GapOutside     Gap = "outside"     // in a tree: the call's server is a database, which takes no caller context
 )
 
+// A Loop is a kind of goroutine in a known library, which works for many requests.
+type Loop string
+
+// Loops.
+const (
+	LoopApply Loop = "apply" // it applies the entries of a replicated log
+	LoopBatch Loop = "batch" // each of its turns is for any number of requests
+)
+
 // A Tie says how a frame's goroutine is related to the frames before it.
 type Tie string
 
@@ -91,6 +100,8 @@ type Frame struct {
 	MayBeFetched bool `json:"may_be_fetched,omitempty"`
 	// Address, in a foreign gap, is where the call below it came from.
 	Address string `json:"address,omitempty"`
+	// Loop, in an untraced gap, is the kind of the goroutine below it, if that explains the gap.
+	Loop Loop `json:"loop,omitempty"`
 	// Awaits is set in a frame that reads from a database, and in the gap that stands for that.
 	Awaits *Outside `json:"awaits,omitempty"`
 	// Logged, in the first frame of a segment, leads to the calls of the request that it is proven to work for.

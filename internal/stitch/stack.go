@@ -52,6 +52,7 @@ func Stack(ctx context.Context, first api.Segment, fetch Fetch) []api.Frame {
 		frames[last].MayBeFetched = false
 		frames = append(frames, api.Frame{Gap: api.GapUntraced, Process: frames[last].Process, Group: frames[last].Group, Host: frames[last].Host})
 	}
+	explainEnd(frames)
 	return frames
 }
 

@@ -100,6 +100,12 @@ func Gap(f api.Frame) string {
 	case api.GapForeign:
 		return fmt.Sprintf("foreign: a service not built with `lull build` passed the trace on, and called from %s", cmp.Or(f.Address, "an unknown address"))
 	case api.GapUntraced:
+		switch f.Loop {
+		case api.LoopApply:
+			return "untraced: this applies a replicated log, and no proposer is known here; the work may be for another member's entry, an unmarked one, or a batch"
+		case api.LoopBatch:
+			return "untraced: this loop works for any number of requests at once, and lull does not list them"
+		}
 		return "untraced: a caller outside the fleet or not built with `lull build`, or work handed over with no context"
 	}
 	return string(f.Gap)

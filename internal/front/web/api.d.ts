@@ -36,7 +36,7 @@ interface Frame {
   address?: string; awaits?: { kind: string; address?: string; query?: string };
   process: string; group: string; host: string; function: string; file: string; line: number;
   name?: string; source_sum?: string; library?: boolean; hop: number; tie?: string; unproven?: boolean; forwarded?: boolean;
-  plumbing?: boolean; line_inferred?: boolean; may_be_fetched?: boolean;
+  plumbing?: boolean; line_inferred?: boolean; may_be_fetched?: boolean; loop?: string;
 }
 interface Call { frames: Frame[] | null; title: number; on_path?: boolean; tie?: string; calls?: Call[] }
 interface Stack { hit?: Hit; frames: Frame[]; live: boolean; running?: boolean; snapshot?: boolean; lacks?: string[]; processes?: string[]; opening?: number }

@@ -29,7 +29,9 @@ export function duration(seconds) {
 export const clockTime = (time) => new Date(time).toLocaleTimeString("en-GB", { hour: "2-digit", minute: "2-digit", second: "2-digit", fractionalSecondDigits: 3 });
 
 /** @param {Frame} frame */
-export function gapText({ gap, process, address, awaits }) {
+export function gapText({ gap, process, address, awaits, loop }) {
+  if (loop === "apply") return "untraced: this applies a replicated log, and no proposer is known here; the work may be for another member's entry, an unmarked one, or a batch";
+  if (loop === "batch") return "untraced: this loop works for any number of requests at once, and lull does not list them";
   const caller = process || "the caller";
   switch (gap) {
     case "crashed": return `crashed: ${caller} is gone, and its frames with it`;
