@@ -62,6 +62,21 @@ func checkErrors(f *fleet) {
 	}
 }
 
+// A gRPC error that no line is known to have made names its handler. Its request, of protobuf's opaque API, is listed with its own fields.
+func checkHandlers(f *fleet) {
+	f.Admin.Do("break", "*", "error", "--times", "1")
+	id, wait := f.fail("stock:a", "Lull-Tag", "admin")
+	if got, want := f.Admin.Wait().Error, "/Stock/Take: Unknown: sold out; its handler is main.(*stock).Take"; got != want {
+		f.t.Errorf("the error is %q, want %q", got, want)
+	}
+	calls := rig.Ask[api.CallList](f.Admin, "calls").Calls
+	if want := fmt.Sprintf(`{Job: "%d/", Next: ?}`, id); len(calls) != 1 || calls[0].Request != want {
+		f.t.Errorf("the calls are %+v, want one of %s", calls, want)
+	}
+	f.resume()
+	wait()
+}
+
 // With no stop too, one request's failures are listed from the deepest up, and a count takes the deepest.
 func checkErrorOrder(f *fleet) {
 	for options, want := range map[string]string{

@@ -46,9 +46,9 @@ func TestLinks(t *testing.T) {
 		run  func(*fleet)
 	}{
 		{"stops", checkStops}, {"senders", checkSenders}, {"mine", checkMine}, {"captures", checkCaptures}, {"state", checkTraceState},
-		{"pools", checkPools}, {"sizes", checkSizes}, {"chores", checkChores}, {"steps", checkSteps},
+		{"loops", checkLoops}, {"pools", checkPools}, {"sizes", checkSizes}, {"chores", checkChores}, {"steps", checkSteps},
 		{"picks", checkPicks}, {"doors", checkDoors}, {"stops-at-doors", checkStopsAtDoors}, {"crowded", checkCrowdedPicks}, {"picks-under-load", checkPicksUnderLoad},
-		{"errors", checkErrors}, {"error-order", checkErrorOrder}, {"calls", checkCalls}, {"changes", checkChanges},
+		{"errors", checkErrors}, {"handlers", checkHandlers}, {"error-order", checkErrorOrder}, {"calls", checkCalls}, {"changes", checkChanges},
 		{"load", checkUnderLoad}, // last, since it kills services
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -192,6 +192,16 @@ func checkTraceState(f *fleet) {
 			}, "Traceparent", "00-"+traceOf(7)+"-0000000000000001-01", "Tracestate", state)
 		}
 	}
+}
+
+// Raft's main loop has no one request, and its stack says so.
+func checkLoops(f *fleet) {
+	f.Admin.Do("break", "relay", "raft.(*Raft).dispatchLogs", "--times", "1")
+	f.stopOn("raft:a", func(int, *api.Hit) {
+		if text := f.Admin.Do("stack"); !strings.Contains(text, "untraced: this loop works for any number of requests") {
+			f.t.Errorf("the stack is:\n%s", text)
+		}
+	})
 }
 
 // A channel leads to a request, but proves too little for --mine. A batch's work is for no one request.

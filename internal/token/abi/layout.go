@@ -224,6 +224,8 @@ type LullMethod struct {
 	Code, Service uintptr
 	// Streams is 1 if the method is registered as a stream.
 	Streams uintptr
+	// ServiceType is the type word of the value that Service is from.
+	ServiceType uintptr
 }
 
 // LullMoment is a goroutine at one point of its work. It is still on that work

@@ -17,7 +17,7 @@ var layouts = map[int]string{
 	6: "813434f6b727b54f",
 	7: "716a5099dddad206",
 	8: "ffe3f31d6ca0c1c0",
-	9: "5e4f85c396c75689",
+	9: "897c88c0ce35bc4d",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"runtime"
 	"strconv"
+	"strings"
 
 	"google.golang.org/grpc/status"
 )
@@ -35,7 +36,7 @@ func lullEndLog(log lullLog, err error) {
 	}
 }
 
-// lullPrint appends a message's exported fields. Unlike its String method, it runs none of the program's code, and stops once the log is full.
+// lullPrint appends a message's fields. Unlike its String method, it runs none of the program's code, and stops once the log is full.
 func lullPrint(to []byte, v reflect.Value, depth int) []byte {
 	const deepest = 32
 	hasRoom := func() bool { return len(to) <= runtime.LullExcerptLen }
@@ -65,9 +66,15 @@ func lullPrint(to []byte, v reflect.Value, depth int) []byte {
 	case kind == reflect.Struct:
 		to = append(to, '{')
 		for i := 0; i < v.NumField() && hasRoom(); i++ {
-			field := v.Type().Field(i)
-			if field.PkgPath == "" && field.Tag.Get("json") != "-" { // older generators tag their own exported fields so
-				to, comma = lullPrint(append(to, comma+field.Name+": "...), v.Field(i), depth+1), ", "
+			name := lullFieldName(v.Type().Field(i))
+			if name == "" {
+				continue
+			}
+			to, comma = append(to, comma+name+": "...), ", "
+			if lullMayBeUndecoded(v, v.Field(i)) {
+				to = append(to, '?')
+			} else {
+				to = lullPrint(to, v.Field(i), depth+1)
 			}
 		}
 		return append(to, '}')
@@ -83,6 +90,27 @@ func lullPrint(to []byte, v reflect.Value, depth int) []byte {
 		return append(to, "nil"...)
 	}
 	return append(to, v.Type().String()...)
+}
+
+// lullFieldName returns the name of one of a message's own fields, or "" for a field that protobuf or a codec keeps for itself.
+func lullFieldName(field reflect.StructField) string {
+	const hidden = "xxx_hidden_" // in protobuf's opaque API
+	switch {
+	case strings.HasPrefix(field.Name, hidden):
+		return field.Name[len(hidden):]
+	case field.PkgPath != "", strings.HasPrefix(field.Name, "XXX_"), field.Tag.Get("json") == "-":
+		return ""
+	}
+	return field.Name
+}
+
+// lullMayBeUndecoded reports whether a message's field may be nil only because its getter has yet to decode it.
+func lullMayBeUndecoded(message, field reflect.Value) bool {
+	if field.Kind() != reflect.Ptr || !field.IsNil() {
+		return false
+	}
+	undecoded, found := message.Type().FieldByName("XXX_lazyUnmarshalInfo")
+	return found && len(undecoded.Index) == 1 && !message.Field(undecoded.Index[0]).IsZero()
 }
 
 // lullShorten cuts a length to just over what the log keeps.

@@ -141,7 +141,11 @@ func LullFail(code int, name, message string) {
 	add(" ", asked.Path)
 	add(": ", name)
 	add(": ", message)
-	add(", made at ", answer.placeOf(message))
+	if place := answer.placeOf(message); place != "" {
+		add(", made at ", place)
+	} else {
+		add("; its handler is ", lullHandlerName()) // which has returned, so the stack lacks it
+	}
 	lullHandlerError(unsafe.String(&summary[0], size), code, message, asked.Path, answer.Request)
 }
 

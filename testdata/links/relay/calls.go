@@ -64,8 +64,9 @@ func startCalls() {
 
 	server := grpc.NewServer()
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Relay", Methods: []grpc.MethodDesc{{MethodName: "Do", Handler: serveGRPC}}}, nil)
+	server.RegisterService(&stockService, &stock{})
 	serve("grpc", server.Serve)
-	ways["grpc"] = viaGRPC
+	ways["grpc"], ways["stock"] = viaGRPC, viaStock
 
 	serve("fast", (&fasthttp.Server{Handler: serveFast}).Serve)
 	app := fiber.New(fiber.Config{DisableStartupMessage: true})
