@@ -65,7 +65,7 @@ func (p *pair) step(random *rand.Rand, hits *int, owners int) (seen []any) {
 		if verb == 8 {
 			heard = Message{} // so that all comes again
 		}
-		added = log.Take(tx, "", Offer(other, "", &heard))
+		added = log.Take(tx, "", Offer(other, "", &heard)).Records()
 	case verb == 9:
 		p.backups = append(p.backups, p.disks[1].Clone())
 	case verb == 10:
@@ -118,7 +118,7 @@ func TestAFloodIsStoredAndSentInBundles(t *testing.T) {
 	(&Log{roomy, 1}).Add(agent.Tx(), "", unreadHits(1, 1, hits)...)
 	var added []Record
 	for range 3 {
-		added = append(added, (&Log{roomy, 2}).Take(coordinator.Tx(), "h", Offer(agent.Tx(), "", new(Offer(coordinator.Tx(), "h", nil))))...)
+		added = append(added, (&Log{roomy, 2}).Take(coordinator.Tx(), "h", Offer(agent.Tx(), "", new(Offer(coordinator.Tx(), "h", nil)))).Records()...)
 	}
 	if !reflect.DeepEqual(added, unreadHits(1, 1, hits)) {
 		t.Errorf("%d of %d hits came, or some differ", len(added), hits)
@@ -134,7 +134,7 @@ func TestABundleOfWhichSomeWritesAreKnownAddsTheRest(t *testing.T) {
 	(&Log{roomy, 1}).Add(bundled, "", unreadHits(1, 1, 9)...)
 	log := Log{Limits{Hits: 1}, 2} // so that only its versions know the first hit
 	log.Take(coordinator, "h", Offer(unbundled, "", &Message{}))
-	if added := log.Take(coordinator, "h", Offer(bundled, "", &Message{})); !reflect.DeepEqual(added, unreadHits(1, 3, 9)) {
+	if added := log.Take(coordinator, "h", Offer(bundled, "", &Message{})).Records(); !reflect.DeepEqual(added, unreadHits(1, 3, 9)) {
 		t.Errorf("got %v", added)
 	}
 }
@@ -154,8 +154,13 @@ func TestTheLimitTakesBundledHitsOnlyFromTheOwnerWithTheMost(t *testing.T) {
 		t.Errorf("got %d hits: %v", len(got), got)
 	}
 	for name, table := range disk {
-		if len(table) > 30 || name == string(blocks) && len(table) > 2 {
+		if len(table) > 30 {
 			t.Errorf("%s still has %d keys", name, len(table))
+		}
+	}
+	for key := range disk[string(blocks)] {
+		if at := store.Number(key); at != 10/blockSize && at != 2751/blockSize && at != 3040/blockSize {
+			t.Errorf("block %d is still stored, with no hit in it", at)
 		}
 	}
 }

@@ -1,12 +1,14 @@
 package hitlog
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 
 	"lull.example/lull/internal/base/store"
 )
 
-// A bundle is stored as one entry, under the index and the write of its last hit. Whatever must change
+// A bundle is stored as one entry, under the index and the write of its last place. Whatever must change
 // one of its hits, such as a better reading, first turns the bundle into an entry for each.
 
 // A span is a stored entry, ready to give the hits that it has.
@@ -19,8 +21,8 @@ type span struct {
 func spanOf(index uint64, e entry) *span {
 	s := &span{entry: e, first: index, last: index}
 	if e.Bundle != nil {
-		s.members = e.Bundle.members()
-		s.first = index + 1 - uint64(len(s.members))
+		members, places := e.Bundle.members()
+		s.members, s.first = members, index+1-places
 	}
 	return s
 }
@@ -39,7 +41,42 @@ func spanAt(tx *store.Tx, index uint64) *span {
 	return nil
 }
 
-func (s *span) has(index uint64) bool { return s != nil && s.first <= index && index <= s.last }
+func (s *span) has(index uint64) bool {
+	if s == nil || index < s.first || index > s.last {
+		return false
+	}
+	_, found := s.findMember(index)
+	return found || s.Bundle == nil
+}
+
+func (s *span) findMember(index uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(s.members, index-s.first, func(m member, place uint64) int { return cmp.Compare(m.place, place) })
+}
+
+// indexesWith returns those of the hits that have some terms.
+func (s *span) indexesWith(terms []string, backward bool) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		if s.Bundle == nil {
+			if hasTerms(&s.Hit, terms) {
+				yield(s.last)
+			}
+			return
+		}
+		isWanted := make([]bool, len(s.Bundle.Shapes))
+		for i := range isWanted {
+			isWanted[i] = hasTerms(&s.Bundle.Shapes[i].Hit, terms)
+		}
+		inOrder := slices.All(s.members)
+		if backward {
+			inOrder = slices.Backward(s.members)
+		}
+		for _, m := range inOrder {
+			if isWanted[m.shape] && !yield(s.first+m.place) {
+				return
+			}
+		}
+	}
+}
 
 // at returns the entry that a hit would have by itself. A nil span gives the zero entry.
 func (s *span) at(index uint64) entry {
@@ -51,7 +88,8 @@ func (s *span) at(index uint64) entry {
 	}
 	w := s.Writes[0]
 	w.Number -= s.last - index
-	return entry{Record: s.Bundle.record(s.members[index-s.first]), Writes: []write{w}}
+	at, _ := s.findMember(index)
+	return entry{Record: s.Bundle.record(s.members[at]), Writes: []write{w}}
 }
 
 // hitAt returns the entry of one hit, without its stack.
@@ -62,74 +100,85 @@ func hitAt(tx *store.Tx, index uint64) (entry, bool) {
 
 // putBundle stores those of a bundle's writes that come after a number. The stamp is that of its last.
 func (c *change) putBundle(b *Bundle, host string, last Stamp, after uint64) {
-	members := b.members()
-	before := last.Number - uint64(len(members))
-	if before < after || !c.addIfAllNew(b, members) {
-		for i, m := range members {
-			if at := (Stamp{last.Run, before + 1 + uint64(i)}); at.Number > after {
+	members, places := b.members()
+	before := last.Number - places
+	if before < after || len(members) == 0 || !c.ids.areNew(b, members) {
+		for _, m := range members {
+			if at := (Stamp{last.Run, before + 1 + m.place}); at.Number > after {
 				c.put(b.record(m), host, at, at)
 			}
 		}
 		return
 	}
+	s := &span{entry{Bundle: b, Writes: []write{{host, last}}}, c.last + 1, c.last + places, members}
+	c.last, c.added = s.last, append(c.added, Item{Bundle: b})
 	for _, m := range members {
-		c.tally(&b.Shapes[m.shape], +1)
+		c.ids.setBundled(b.Shapes[m.shape].ID, m.number, s.first+m.place)
 	}
-	c.last += uint64(len(members))
-	c.linkBundle(spanOf(c.last, entry{Bundle: b, Writes: []write{{host, last}}}))
-}
-
-// addIfAllNew notes a bundle's hits as added, unless one of them is in the log, or twice in the bundle.
-func (c *change) addIfAllNew(b *Bundle, members []member) bool {
-	added, seen := slices.Grow(c.added, len(members)), make(map[string]bool, len(members))
-	for _, m := range members {
-		record := b.record(m)
-		if seen[record.ID] || c.ids.indexOf(record.ID) != 0 {
-			return false
-		}
-		added, seen[record.ID] = append(added, record), true
+	for shape, hits := range b.countShapes(members) {
+		c.tally(shape, hits)
+		c.countHits(shape, hits)
 	}
-	c.added = added
-	return len(members) > 0
-}
-
-func (c *change) linkBundle(s *span) {
-	for i, m := range s.members {
-		c.ids.setBundled(s.Bundle.Shapes[m.shape].ID, m.number, s.first+uint64(i))
-	}
-	for _, term := range c.countMembers(s, +1) {
+	for _, term := range b.termsOf(members) {
 		postings.Put(c.tx, term, s.last, nil)
 	}
-	w := s.Writes[0]
-	writes.Put(c.tx, w.Run.on(w.Host), w.Number, s.last)
+	writes.Put(c.tx, last.Run.on(host), last.Number, s.last)
 	entries.Put(c.tx, s.last, s.entry)
 }
 
-func (c *change) unlinkBundle(s *span) {
-	for _, m := range s.members {
-		c.ids.setBundled(s.Bundle.Shapes[m.shape].ID, m.number, 0)
-	}
-	for _, term := range c.countMembers(s, -1) {
-		postings.Delete(c.tx, term, s.last)
-	}
-	w := s.Writes[0]
-	writes.Delete(c.tx, w.Run.on(w.Host), w.Number)
-	entries.Delete(c.tx, s.last)
-}
-
-// countMembers counts a bundle's hits once more for their owners, or once less, and returns their terms.
-func (c *change) countMembers(s *span, times int) (terms []string) {
-	hits := make([]int, len(s.Bundle.Shapes))
-	for _, m := range s.members {
-		hits[m.shape]++
-	}
-	for i, n := range hits {
-		if shape := &s.Bundle.Shapes[i]; n > 0 {
-			c.usageOf(shape.Owner).Hits += times * n
-			terms = append(terms, termsOf(&shape.Hit)...)
+// countShapes returns the shapes of some members, each with how many have it.
+func (b *Bundle) countShapes(members []member) iter.Seq2[*Record, int] {
+	return func(yield func(*Record, int) bool) {
+		hits := make([]int, len(b.Shapes))
+		for _, m := range members {
+			hits[m.shape]++
+		}
+		for i, n := range hits {
+			if n > 0 && !yield(&b.Shapes[i], n) {
+				return
+			}
 		}
 	}
-	return terms
+}
+
+// termsOf returns those of some members, in order.
+func (b *Bundle) termsOf(members []member) (terms []string) {
+	for shape := range b.countShapes(members) {
+		terms = append(terms, termsOf(&shape.Hit)...)
+	}
+	slices.Sort(terms)
+	return slices.Compact(terms)
+}
+
+// dropMembers takes the hits that goes picks out of a bundle, and returns how many. The rest keep their writes and indexes.
+func (c *change) dropMembers(s *span, goes func(member) bool) int {
+	b := s.Bundle
+	kept, dropped := make([]member, 0, len(s.members)), make([]member, 0, len(s.members))
+	for _, m := range s.members {
+		if goes(m) {
+			dropped = append(dropped, m)
+			c.ids.setBundled(b.Shapes[m.shape].ID, m.number, 0)
+		} else {
+			kept = append(kept, m)
+		}
+	}
+	for shape, hits := range b.countShapes(dropped) {
+		c.countHits(shape, -hits)
+	}
+	keptTerms := b.termsOf(kept)
+	for _, term := range b.termsOf(dropped) {
+		if _, isKept := slices.BinarySearch(keptTerms, term); !isKept {
+			postings.Delete(c.tx, term, s.last)
+		}
+	}
+	if len(kept) > 0 {
+		entries.Put(c.tx, s.last, entry{Bundle: pack(b.Shapes, kept, s.last+1-s.first), Writes: s.Writes})
+	} else {
+		w := s.Writes[0]
+		writes.Delete(c.tx, w.Run.on(w.Host), w.Number)
+		entries.Delete(c.tx, s.last)
+	}
+	return len(dropped)
 }
 
 // unbundle gives each hit of a span an entry of its own.
@@ -137,8 +186,8 @@ func (c *change) unbundle(s *span) {
 	if s == nil || s.Bundle == nil {
 		return
 	}
-	c.unlinkBundle(s)
-	for index := s.first; index <= s.last; index++ {
+	c.dropMembers(s, func(member) bool { return true })
+	for index := range s.indexesWith(nil, false) {
 		e := s.at(index)
 		w := e.Writes[0]
 		indexes.Put(c.tx, e.ID, index)
@@ -146,19 +195,4 @@ func (c *change) unbundle(s *span) {
 		writes.Put(c.tx, w.Run.on(w.Host), w.Number, index)
 		entries.Put(c.tx, index, e)
 	}
-}
-
-// dropFromBundle drops up to so many of a bundle's first hits, and returns how many.
-// A bundle that has other owners' hits too is unbundled instead.
-func (c *change) dropFromBundle(s *span, owner string, most int) (dropped int) {
-	if slices.ContainsFunc(s.Bundle.Shapes, func(shape Record) bool { return shape.Owner != owner }) {
-		c.unbundle(s)
-		return 0
-	}
-	c.unlinkBundle(s)
-	if most >= len(s.members) {
-		return len(s.members)
-	}
-	c.linkBundle(spanOf(s.last, entry{Bundle: pack(s.Bundle.Shapes, s.members[most:]), Writes: s.Writes}))
-	return most
 }

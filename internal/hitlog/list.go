@@ -62,18 +62,11 @@ func (f Filter) walk(tx *store.Tx, from uint64, backward bool) iter.Seq2[uint64,
 	return func(yield func(uint64, *api.Hit) bool) {
 		rarest := terms[:min(1, len(terms))]
 		for s := range spans(tx, rarest, from, backward) {
-			for i := range s.last + 1 - s.first {
-				index := s.first + i
-				if backward {
-					index = s.last - i
-				}
+			for index := range s.indexesWith(rarest, backward) { // the others only share a bundle with those
 				if index == from || index < from != backward {
 					continue
 				}
 				e := s.at(index)
-				if !hasTerms(&e.Hit, rarest) {
-					continue // it only shares a bundle with those that do
-				}
 				// A breakpoint has one owner, so if its first hit is another's, all are.
 				if f.Trace == "" && f.Owner != "" && e.Owner != f.Owner && e.Verdict != Unmet || !yield(index, pick(e)) {
 					return
@@ -92,9 +85,7 @@ func spans(tx *store.Tx, terms []string, from uint64, backward bool) iter.Seq[*s
 	all, posted := entries.After, postings.After
 	if backward {
 		all, posted = entries.Before, postings.Before
-		if s := spanAt(tx, from); s != nil {
-			from = s.last + 1
-		}
+		from = max(from, first(entries.After(tx, from-1))+1) // that entry may be a bundle that begins earlier
 	}
 	return func(yield func(*span) bool) {
 		if len(terms) == 0 {

@@ -28,7 +28,7 @@ func NewRun() Run { return Run(time.Now().UnixMilli())<<20 | rand.N[Run](1<<20) 
 
 func (r Run) on(host string) string { return host + "/" + strconv.FormatUint(uint64(r), 36) }
 
-// Limits say how much a log keeps. Past either, the owner who has the most loses their oldest.
+// Limits say how much a log keeps. Past either, the owner who has the most loses their oldest. If most of those are unread, the unread go first.
 type Limits struct {
 	Hits       int
 	StackBytes int
@@ -44,7 +44,6 @@ type Log struct {
 // Add writes readings in this run, and returns those that are of new hits.
 func (l *Log) Add(tx *store.Tx, host string, records ...Record) (added []Record) {
 	change := l.begin(tx)
-	change.added = make([]Record, 0, len(records))
 	for len(records) > 0 {
 		bundle, taken := packFirst(records)
 		if bundle != nil {
@@ -56,7 +55,7 @@ func (l *Log) Add(tx *store.Tx, host string, records ...Record) (added []Record)
 		}
 		records = records[taken:]
 	}
-	return change.finish()
+	return change.finish().Records()
 }
 
 // A HostRecord is a record with the host that sent it.
@@ -71,7 +70,7 @@ func (l *Log) AddAll(tx *store.Tx, records []HostRecord) (added []Record) {
 	for _, sent := range records {
 		change.add(sent.Host, l.Run, sent.Record)
 	}
-	return change.finish()
+	return change.finish().Records()
 }
 
 // LastWrite names this run's latest write for a host.
@@ -139,7 +138,7 @@ type change struct {
 	usages  map[string]*usage // of all owners
 	touched map[string]bool
 	written map[string]Stamp // the last write of this run, by host
-	added   []Record
+	added   Added
 }
 
 func (l *Log) begin(tx *store.Tx) *change {
@@ -181,7 +180,7 @@ func (c *change) put(record Record, host string, at, origin Stamp) (isBest bool)
 		best = s.at(index)
 	} else {
 		c.last++
-		index, c.added = c.last, append(c.added, record)
+		index, c.added = c.last, append(c.added, Item{Record: record})
 		indexes.Put(c.tx, record.ID, index)
 	}
 	if known {
@@ -223,7 +222,7 @@ func (c *change) tally(record *Record, times int) {
 	c.tallies[breakpoint].add(record, times)
 }
 
-func (c *change) finish() []Record {
+func (c *change) finish() Added {
 	c.enforceLimits()
 	c.ids.save()
 	for host, last := range c.written {

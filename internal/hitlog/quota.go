@@ -13,6 +13,20 @@ type usage struct {
 	Hits   int    `json:"hits"`
 	Stacks int    `json:"stacks"`
 	Bytes  int    `json:"bytes"`
+	// Unread is how many of the hits a limit left unread.
+	Unread int `json:"unread,omitempty"`
+	// Thinned is an index up to which no entry has any of those.
+	Thinned uint64 `json:"thinned,omitempty"`
+}
+
+// isFlooded reports whether the owner's unread hits go first. Those of a hot line would otherwise push out the few that were read, within seconds.
+func (u *usage) isFlooded() bool { return u.Unread > u.Hits/2 }
+
+// countHits counts so many more hits that are like a record, or fewer.
+func (c *change) countHits(record *Record, hits int) {
+	used := c.usageOf(record.Owner)
+	used.Hits += hits
+	used.Unread = max(0, used.Unread+hits*count(record.isUnread())) // an older release did not count them
 }
 
 func (c *change) usageOf(owner string) *usage {
@@ -27,7 +41,8 @@ func (c *change) link(index uint64, e *entry, stack []byte) {
 	for _, term := range termsOf(&e.Hit) {
 		postings.Put(c.tx, term, index, nil)
 	}
-	if c.usageOf(e.Owner).Hits++; e.hasStack() {
+	c.countHits(&e.Record, +1)
+	if e.hasStack() {
 		stacks.Put(c.tx, e.Owner, index, stack)
 		c.countStack(e, +1)
 	}
@@ -37,7 +52,7 @@ func (c *change) unlink(index uint64, e *entry) {
 	for _, term := range termsOf(&e.Hit) {
 		postings.Delete(c.tx, term, index)
 	}
-	c.usageOf(e.Owner).Hits--
+	c.countHits(&e.Record, -1)
 	c.dropStack(index, e)
 }
 
@@ -73,16 +88,14 @@ func (c *change) enforceLimits() {
 	}
 	dropped := map[string]uint64{} // so that no search begins among the entries that have gone
 	for excess := sum(func(u *usage) int { return u.Hits }) - c.Hits; excess > 0; {
-		owner := slices.MaxFunc(owners, func(a, b *usage) int { return cmp.Compare(a.Hits, b.Hits) }).Owner
-		index := first(postings.After(c.tx, ownerTerm(owner), dropped[owner]))
-		if s := spanAt(c.tx, index); s != nil && s.Bundle != nil {
-			dropped[owner] = s.first - 1
-			excess -= c.dropFromBundle(s, owner, excess)
-		} else {
-			dropped[owner] = index
-			c.drop(index, s.at(index))
-			excess--
+		largest := slices.MaxFunc(owners, func(a, b *usage) int { return cmp.Compare(a.Hits, b.Hits) })
+		if largest.isFlooded() {
+			excess -= c.dropUnread(largest, excess)
+			continue
 		}
+		index := first(postings.After(c.tx, ownerTerm(largest.Owner), dropped[largest.Owner]))
+		dropped[largest.Owner] = index - 1
+		excess -= c.dropOldest(index, largest.Owner, excess)
 	}
 	clear(dropped)
 	for sum(func(u *usage) int { return u.Bytes }) > c.StackBytes {
@@ -98,6 +111,73 @@ func (c *change) enforceLimits() {
 		entries.Put(c.tx, index, e)
 		dropped[victim.Owner] = index
 	}
+}
+
+// dropOldest drops up to so many of an owner's hits from an entry, and returns how many.
+func (c *change) dropOldest(index uint64, owner string, most int) int {
+	e, _ := entries.Get(c.tx, index)
+	if e.Bundle == nil {
+		c.drop(index, e)
+		return 1
+	}
+	return c.dropMembers(spanOf(index, e), func(m member) bool {
+		goes := most > 0 && e.Bundle.Shapes[m.shape].Owner == owner
+		most -= count(goes)
+		return goes
+	})
+}
+
+// dropUnread drops an owner's unread hits from the oldest entry that has any, and returns how many hits it dropped.
+// A bundle is rewritten each time, so the other owners who have nearly as many hits lose theirs in it too, even past what is needed.
+func (c *change) dropUnread(largest *usage, needed int) int {
+	c.touched[largest.Owner] = true
+	s := c.oldestUnread(largest)
+	if s == nil {
+		largest.Unread = 0
+		return 0
+	}
+	if s.Bundle == nil {
+		c.drop(s.last, s.entry)
+		largest.Thinned = s.last - 1
+		return 1
+	}
+	goes, isShared := make([]bool, len(s.Bundle.Shapes)), false
+	for i := range goes {
+		shape := &s.Bundle.Shapes[i]
+		used := c.usages[shape.Owner]
+		goes[i] = shape.isUnread() && used != nil && used.isFlooded() && used.Hits >= largest.Hits-largest.Hits/8 && c.isNearlyOldest(used, s.last)
+		isShared = isShared || goes[i] && used != largest
+	}
+	return c.dropMembers(s, func(m member) bool {
+		needed -= count(goes[m.shape])
+		return goes[m.shape] && (needed >= 0 || isShared)
+	})
+}
+
+// oldestUnread returns the first entry that has unread hits of an owner, or nil.
+func (c *change) oldestUnread(used *usage) *span {
+	isOwnUnread := func(record *Record) bool { return record.isUnread() && record.Owner == used.Owner }
+	for index := range postings.After(c.tx, ownerTerm(used.Owner), used.Thinned) {
+		e, _ := entries.Get(c.tx, index)
+		s := spanOf(index, e)
+		if isOwnUnread(&e.Record) || slices.ContainsFunc(s.members, func(m member) bool { return isOwnUnread(&e.Bundle.Shapes[m.shape]) }) {
+			return s
+		}
+		used.Thinned = index
+	}
+	return nil
+}
+
+// isNearlyOldest reports whether an entry is among an owner's first few that may have unread hits.
+func (c *change) isNearlyOldest(used *usage, index uint64) bool {
+	const few = 4
+	before := 0
+	for other := range postings.After(c.tx, ownerTerm(used.Owner), used.Thinned) {
+		if before++; other >= index || before == few {
+			return other == index
+		}
+	}
+	return false
 }
 
 // drop removes a hit. The versions still count its writes, so no other copy sends it again.

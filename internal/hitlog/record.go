@@ -39,6 +39,11 @@ func (r Record) WithUnread(why string) Record {
 	return r
 }
 
+// isUnread reports whether the record says no more than that a capture or a logpoint was passed.
+func (r *Record) isUnread() bool {
+	return r.Skipped && (r.Kind == api.HitCapture || r.Kind == api.HitLog) && r.Judgement == Judgement{}
+}
+
 // AsUndecided returns the record of a pass that could not be judged, for a reason.
 func (r Record) AsUndecided(why string) Record {
 	undecided := Record{Hit: r.Hit, Stack: r.Stack, Builds: r.Builds, Revision: r.Revision}

@@ -76,7 +76,8 @@ func Offer(tx *store.Tx, host string, heard *Message) Message {
 			}
 			e, _ := entries.Get(tx, index)
 			if e.Bundle != nil {
-				load.records += len(e.Bundle.members()) - 1
+				members, _ := e.Bundle.members()
+				load.records += len(members) - 1
 			}
 			part.Items = append(part.Items, Item{number, e.Origin, load.Add(e.withStack(tx, index)), e.Bundle})
 		}
@@ -100,8 +101,8 @@ func (l *Load) Add(record Record) Record {
 	return record
 }
 
-// Take stores what a message adds, and returns the records that are of new hits.
-func (l *Log) Take(tx *store.Tx, host string, message Message) (added []Record) {
+// Take stores what a message adds, and returns the hits that are new.
+func (l *Log) Take(tx *store.Tx, host string, message Message) (added Added) {
 	change := l.begin(tx)
 	var early []Item
 	for _, part := range message.Parts {

@@ -53,12 +53,16 @@ func (s *Store) signalFor(owner string) *notify.Signal {
 }
 
 func (s *Store) announce(added []hitlog.Record) {
-	for _, record := range added {
-		if record.Verdict != hitlog.Unmet {
-			s.added.Add(1)
-			s.signalFor(record.Owner).Broadcast()
-			s.signalFor("").Broadcast()
-		}
+	for i := range added {
+		s.announceAlike(&added[i], 1)
+	}
+}
+
+func (s *Store) announceAlike(record *hitlog.Record, hits int) {
+	if record.Verdict != hitlog.Unmet {
+		s.added.Add(uint64(hits))
+		s.signalFor(record.Owner).Broadcast()
+		s.signalFor("").Broadcast()
 	}
 }
 
@@ -83,9 +87,13 @@ func (s *Store) Added() uint64 { return s.added.Load() }
 func (s *Store) Exchange(host string, message hitlog.Message) (hitlog.Message, error) {
 	if len(message.Parts) > 0 {
 		defer s.awaitRoom(message)()
-		if err := s.write(func(tx *store.Tx) []hitlog.Record { return s.log.Take(tx, host, message) }); err != nil {
+		var added hitlog.Added
+		if err := s.db.Update(func(tx *store.Tx) { added = s.log.Take(tx, host, message) }); err != nil {
 			s.refused.Store(source{host: host}, err)
 			return hitlog.Message{}, err
+		}
+		for record, hits := range added.Alike() {
+			s.announceAlike(record, hits)
 		}
 		s.Forget(host) // if its own disk still refuses some, it says so again
 	}
