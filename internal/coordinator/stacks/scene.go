@@ -310,12 +310,23 @@ var errNotKept = rpc.Errorf(rpc.NotFound, "that process is not in this snapshot"
 
 // KeptStack reads the stack of a snapshot's hit. Every expression needs its frames, so those are remembered.
 func (s Scene) KeptStack(ctx context.Context, detail api.Detail) (frames []api.Frame, err error) {
-	if detail.Locals {
-		return s.readStack(ctx, s.start(), detail)
+	key := fmt.Sprint(s.Kept.Name, s.Moment.Hit.ID, s.early == nil)
+	if !detail.Locals {
+		return s.keptFrames.Get(key, func() ([]api.Frame, error) { return s.readStack(s.Ctx, s.start(), detail) })
 	}
-	return s.keptFrames.Get(fmt.Sprint(s.Kept.Name, s.Moment.Hit.ID, s.early == nil), func() ([]api.Frame, error) {
-		return s.readStack(s.Ctx, s.start(), detail)
-	})
+	frames, err = s.readStack(ctx, s.start(), detail)
+	if err == nil && ctx.Err() == nil {
+		_, _ = s.keptFrames.Get(key, func() ([]api.Frame, error) { return withoutLocals(frames), nil }) // only another call's reading can fail
+	}
+	return frames, err
+}
+
+func withoutLocals(frames []api.Frame) []api.Frame {
+	frames = slices.Clone(frames)
+	for i := range frames {
+		frames[i].Locals = nil
+	}
+	return frames
 }
 
 // LacksOf says what some processes lack, or all of them.
