@@ -43,7 +43,7 @@ type attempt struct {
 }
 
 func (o options) hire(ctx context.Context, fleet *stage.Stage, name string) (engineer, error) {
-	invited, err := api.Invite.Call(ctx, fleet.Admin, api.InviteRequest{User: api.User{Name: name, Role: api.RoleDebug}})
+	invited, err := insist(ctx, api.Invite, fleet.Admin, api.InviteRequest{User: api.User{Name: name, Role: api.RoleDebug}})
 	if err != nil {
 		return engineer{}, err
 	}

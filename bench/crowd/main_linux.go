@@ -52,6 +52,8 @@ func main() {
 	o.AddFlags()
 	o.addFlags()
 	fleet := flag.String("fleet", "near", "the `kind` of fleet: near, far or overloaded")
+	hosts := flag.Int("hosts", 0, "how many hosts have services (default: 3 if near, or else 5)")
+	flag.IntVar(&o.Coordinators, "coordinators", 1, "how many coordinators: 1 or 3")
 	memory := flag.String("snapshot-memory", "256MB", "each agent's `budget`")
 	flag.Func("snapshot-disk", "the coordinators' `quota` (default: theirs)", func(size string) error {
 		o.CoordinatorArgs = []string{"--snapshot-disk", size}
@@ -77,6 +79,7 @@ func main() {
 		o.Coordinators = 3
 	}
 	o.Shape, o.Rate, o.period = chosen.Shape, cmp.Or(o.Rate, chosen.rate), cmp.Or(o.period, chosen.period)
+	o.Hosts = cmp.Or(*hosts, o.Hosts)
 	o.AgentArgs = []string{"--snapshot-memory", *memory}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := stage.Run(ctx, o.Options, func(fleet *stage.Stage) error { return o.run(ctx, fleet) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,11 +17,21 @@ import (
 // settleTime lets the clock and the daemons get over what came before.
 const settleTime = 3 * time.Second
 
+// closingTime is how long an interrupted run may take to read the clock and clear its breakpoints.
+const closingTime = 30 * time.Second
+
+// outlast returns a context that ends some time after another.
+func outlast(ctx context.Context, by time.Duration) (context.Context, context.CancelFunc) {
+	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() { time.AfterFunc(by, cancel) })
+	return longer, cancel
+}
+
 // A result covers the time from the first `break` until the last snapshot is stored.
 type result struct {
 	began, ended    fleettest.Moment
 	attempts        []attempt
-	lost            float64    // seconds of the fleet's time
+	lost            float64    // seconds of the fleet's time, or NaN if the clock could not be read at the end
 	costs           []api.Cost // in the last minute
 	watched, unread int        // hits of the captures and logpoints, and those of them that a limit left unread
 	trouble         error      // of the benchmark itself, which makes some figures untrue
@@ -37,28 +48,42 @@ func (o options) measure(ctx context.Context, fleet *stage.Stage) (*result, erro
 		return nil, err
 	}
 	time.Sleep(settleTime)
-	before, err := fleet.Status(ctx)
+	before, err := insist(ctx, api.GetStatus, fleet.Admin, api.None{})
 	if err != nil {
 		return nil, err
 	}
 	r := &result{began: fleettest.Now()}
-	stopWatching := r.watch(ctx, fleet)
+	closing, cancel := outlast(ctx, closingTime)
+	defer cancel()
+	stopWatching := r.watch(closing, fleet)
 	var crowd errgroup.Group
 	crowd.Go(func() error { return o.cause(ctx, fleet, time.Duration(o.rounds)*o.period) })
-	r.attempts = make([]attempt, o.users*o.rounds)
-	for i, start := 0, time.Now(); i < len(r.attempts) && ctx.Err() == nil; i++ {
-		time.Sleep(time.Until(start.Add(time.Duration(i) * o.period / time.Duration(o.users))))
+	attempts := make([]attempt, o.users*o.rounds)
+	for i, start := 0, time.Now(); i < len(attempts); i++ {
+		if fleettest.Sleep(ctx, time.Until(start.Add(time.Duration(i)*o.period/time.Duration(o.users)))) != nil {
+			break
+		}
+		r.attempts = attempts[:i+1]
 		crowd.Go(func() error {
-			r.attempts[i] = engineers[i%o.users].takeSnapshot(ctx, o.stepsOf(i))
+			attempts[i] = engineers[i%o.users].takeSnapshot(ctx, o.stepsOf(i))
 			return nil
 		})
 	}
 	errFault := crowd.Wait()
-	after, err := fleet.Until(ctx, func(s api.Status) bool { return len(s.Jobs) == 0 })
+	_, errJobs := fleet.Until(ctx, func(s api.Status) bool { return len(s.Jobs) == 0 })
+	after, err := insist(closing, api.GetStatus, fleet.Admin, api.None{})
 	r.ended, r.lost = fleettest.Now(), after.Clock.LagSeconds-before.Clock.LagSeconds
+	if err != nil {
+		r.lost = math.NaN()
+	}
 	r.costs = after.Costs
 	stopWatching()
-	r.trouble = errors.Join(errFault, err, r.clearWatchers(ctx, fleet, watchers), r.explainAbsent(ctx, fleet), o.killHostOfHits(ctx, fleet, after), r.readAgain(ctx, fleet))
+	r.trouble = errors.Join(errFault, errJobs, err, r.clearWatchers(closing, fleet, watchers), r.explainAbsent(closing, fleet))
+	if ctx.Err() != nil {
+		r.trouble = errors.Join(errors.New("it was interrupted"), r.trouble)
+		return r, nil
+	}
+	r.trouble = errors.Join(r.trouble, o.killHostOfHits(ctx, fleet, after), r.readAgain(ctx, fleet))
 	return r, nil
 }
 

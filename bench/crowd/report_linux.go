@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -30,7 +31,11 @@ func (r *result) print(out io.Writer, verdict *fleettest.Verdict) {
 	}
 	fmt.Fprintf(w, "stored and then lost\t%d of %d\n", r.vanished, len(r.stored))
 	took := r.ended.Sub(r.began).Seconds()
-	fmt.Fprintf(w, "clock rate\t%.2f over %.0f s\n", 1-r.lost/took, took)
+	if math.IsNaN(r.lost) {
+		fmt.Fprintf(w, "clock rate\tnot known\n")
+	} else {
+		fmt.Fprintf(w, "clock rate\t%.2f over %.0f s\n", 1-r.lost/took, took)
+	}
 	lost := map[string]float64{}
 	for _, cost := range r.costs {
 		lost[string(cost.Kind)] += cost.LostSeconds

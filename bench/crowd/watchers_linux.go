@@ -30,7 +30,7 @@ func (o options) setWatchers(ctx context.Context, engineers []engineer) (ids []i
 		if i%2 == 1 {
 			spec.Capture, spec.Log = false, place.log
 		}
-		breakpoint, err := api.Break.Call(ctx, engineers[i%len(engineers)].lull, spec)
+		breakpoint, err := insist(ctx, api.Break, engineers[i%len(engineers)].lull, spec)
 		if err != nil {
 			return ids, fmt.Errorf("watching %s: %w", place.function, err)
 		}
