@@ -159,7 +159,7 @@ func (a *agent) open() (err error) {
 	a.outbox.GiveTo(*a.orders.Get())
 	a.session, err = session.Open(session.Config{
 		Ctx: a.ctx, Home: a.config.Home, Join: a.config.Join, Name: a.config.Name, Listen: a.config.Listen, Advertise: a.config.Advertise,
-		DB: a.db, Uplink: &a.uplink, Outbox: a.outbox, Orders: a.orders, Host: sessionHost{a},
+		DB: a.db, Uplink: &a.uplink, Outbox: a.outbox, Orders: a.orders, Host: sessionHost{a}, Ration: a.ration,
 	})
 	if err != nil {
 		return err

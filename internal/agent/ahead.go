@@ -72,10 +72,12 @@ func (a *hitService) isPlainCapture(hit trap.Hit) bool {
 	return known && hit.Outcome.Parks() && intent.Capture && !intent.Stops() && !intent.Keeps() && intent.Log == "" && !intent.Counts()
 }
 
-// sendAheadOfFlood sends a capture straight to the coordinator, if it would otherwise wait behind many hits.
-// A logpoint's hits keep their order, and a counted one is stored with its number.
+// sendAheadOfFlood sends a capture or a snapshot's hit straight to the coordinator, if it would otherwise wait behind many hits.
+// A logpoint's hits keep their order, and a counted capture is stored with its number.
 func (a *hitService) sendAheadOfFlood(record hostapi.HitRecord) {
-	if record.Kind != api.HitCapture || record.Stack == nil || record.HitCondition != "" || record.Judgement != (hitlog.Judgement{}) {
+	isCapture := record.Kind == api.HitCapture && record.Stack != nil && record.HitCondition == "" && record.Judgement == hitlog.Judgement{}
+	isSnapshot := record.Kind == api.HitSnapshot && !record.AwaitsVerdict()
+	if !isCapture && !isSnapshot || a.outbox.IsSeldomRead(record.Breakpoint) {
 		return
 	}
 	if a.ahead.underWay.Load() < mostAhead && a.ahead.allows(record.Breakpoint, a.outbox.Undelivered() >= floodHits) {

@@ -54,7 +54,7 @@ type shotKey struct {
 
 // capture copies a pass that does not stop the fleet. Its request goes on, unless it is a logpoint's.
 func (a *hitService) capture(p *visit) {
-	if wait := a.governor.Admit(p.account()); wait > 0 {
+	if wait := a.admit(p); wait > 0 {
 		a.postpone(p, wait)
 		p.uncaptured(tooMany)
 		return
@@ -89,6 +89,20 @@ func (a *hitService) capture(p *visit) {
 	if s.reading != nil {
 		unread.Apply(&p.state, &p.record, p.question(p.part, p.state.NeedsVerdict()), *s.reading)
 	}
+}
+
+// admit returns how long a pass's breakpoint should stay away, or 0 if the pass may be read.
+func (a *hitService) admit(p *visit) (wait time.Duration) {
+	if p.mayBeRationed {
+		return a.governor.AdmitRationed(p.account())
+	}
+	return a.governor.Admit(p.account())
+}
+
+// ration takes the host's part of the fleet's budget for reading.
+func (a *host) ration(paces hostapi.Paces) {
+	a.governor.Ration(paces)
+	a.outbox.Ration(paces)
 }
 
 // longestDelay bounds how long a pass that is about to be copied delays its request. A thread that has left waited

@@ -43,6 +43,9 @@ type visit struct {
 	stacks *image.Image // see copyStacks
 	part   image.Part   // its own process, once it is copied
 
+	// mayBeRationed says that no pass of its breakpoint needs a copy to be judged, and that no count picks among them.
+	mayBeRationed bool
+
 	glance      *glance // nil unless it may yet be a snapshot with no pause
 	whyNoGlance string
 	failsAlways bool // its snapshot has failed, as the next pass's would
@@ -59,6 +62,7 @@ func (v *visit) begin(plan *hostapi.Plan) {
 	v.test = v.intent.Condition // with no plan, there is no telling how much of it the process has tested
 	if plan != nil && !plan.AgentTests {
 		v.test = ""
+		v.mayBeRationed = !v.intent.Selects() && !v.intent.Counts() && !v.intent.Stops() && !v.intent.Keeps()
 	}
 	if plan != nil && v.Member.Local != nil {
 		place := v.Member.Local.ToFile(v.PC)

@@ -3,6 +3,8 @@
 package hostapi
 
 import (
+	"time"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hitlog"
@@ -25,9 +27,8 @@ var (
 	// AwaitCommit returns a lone coordinator's latest commit, once that is another than the given one.
 	AwaitCommit = rpc.NewMethod[Commit, Commit]("host/commit")
 	Leave       = rpc.NewMethod[api.None, api.None]("host/leave")
-	// Report returns once its hits are on the coordinator's disk, with the answer to
-	// them. That is nil if it had none, or if that disk has refused them.
-	Report = rpc.NewMethod[ReportRequest, *hitlog.Message]("host/report")
+	// Report returns once its hits are on the coordinator's disk.
+	Report = rpc.NewMethod[ReportRequest, ReportReply]("host/report")
 	// Keep stores hits that the agent's own disk has refused.
 	Keep = rpc.NewMethod[KeepRequest, api.None]("host/keep")
 	// Unclaim ends a pause that the host began for a pass which will not stay to be shown.
@@ -106,6 +107,19 @@ type Arming struct {
 	Lost    int           `json:"lost,omitempty"`    // hits that overflowed a process's ring
 	Warning string        `json:"warning,omitempty"` // why some member's hits may be wrong
 	Faults  []api.Fault   `json:"faults,omitempty"`
+}
+
+// Paces has, for each breakpoint that is rationed, the mean time between two reads of its hits on one host.
+type Paces map[int]time.Duration
+
+// RationedGather is the longest that a host lets a rationed breakpoint's hits wait for others, so that they share a report.
+const RationedGather = time.Second
+
+// A ReportReply answers a ReportRequest.
+type ReportReply struct {
+	// Hits is nil if the request had none, or if the coordinator's disk has refused them.
+	Hits  *hitlog.Message `json:"hits,omitempty"`
+	Paces Paces           `json:"paces,omitempty"`
 }
 
 // ReportRequest carries whatever changed on a host.

@@ -15,10 +15,12 @@ import (
 type Work uint8
 
 // The kinds of work. A burst is a few milliseconds of CPU time, and a flood is more than the agent's share of the cores.
-// A burst of hits comes as a breakpoint begins, before the governor has cut down its reads. Later ones are SteadyHits.
+// A burst of hits comes as a breakpoint begins, before the governor has cut down its reads. Later ones are SteadyHits,
+// or RationedHits if the fleet is so large that the coordinator limits its reads.
 const (
 	BurstOfHits Work = iota
 	SteadyHits
+	RationedHits
 	FloodOfHits
 	BurstOfChanges
 	FloodOfChanges
@@ -34,6 +36,7 @@ func (w Work) String() string {
 	return [...]string{
 		BurstOfHits:        "reading the first hits with no idle core",
 		SteadyHits:         "reading hits with no idle core",
+		RationedHits:       "listing hits with no idle core",
 		FloodOfHits:        "listing a flood of hits",
 		BurstOfChanges:     "changing breakpoints with no idle core",
 		FloodOfChanges:     "changing many breakpoints",
@@ -72,6 +75,8 @@ func (m *Machine) Needs(now time.Time, work Work) bool {
 		return load.IsFull() && !load.HasRoom()
 	case SteadyHits: // a large fleet always has some host that is merely full
 		return load.IsExhausted()
+	case RationedHits: // and often one that is exhausted for less time than the brake takes to act
+		return m.staysExhausted()
 	case BurstOfChanges: // many users make these all the time, on every host
 		return settled.IsExhausted()
 	case SendingBuild: // it ends by itself

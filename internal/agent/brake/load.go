@@ -66,6 +66,7 @@ type gauge struct {
 	standsUntil  time.Time   // see loadMemory
 	recent       []timedLoad // those of the last burstTime
 	beforeBuilds timedLoad
+	exhausted    int // readings that were themselves, since the load last was not
 }
 
 type timedLoad struct {
@@ -77,6 +78,9 @@ type timedLoad struct {
 // the full rate lies between what was read, if all of its load comes from outside the fleet, and that divided
 // by the rate, if none does. So the last load stands while it is within those bounds, up to loadMemory.
 func (g *gauge) Sensed(now time.Time, reading Load, rate float64) {
+	if reading.IsExhausted() {
+		g.exhausted++
+	}
 	switch {
 	case reading.Use >= g.latest.Use, !now.Before(g.standsUntil), reading.IsFull():
 		g.standsUntil = now.Add(loadMemory)
@@ -86,8 +90,17 @@ func (g *gauge) Sensed(now time.Time, reading Load, rate float64) {
 		reading.Use /= min(rate, 1)
 	}
 	g.latest = reading
+	if !reading.IsExhausted() {
+		g.exhausted = 0
+	}
 	g.recent = slices.DeleteFunc(g.recent, func(l timedLoad) bool { return !now.Before(l.until) })
 	g.recent = append(g.recent, timedLoad{reading, now.Add(burstTime)})
+}
+
+// staysExhausted reports whether the host is exhausted, and was so in more than a few readings. A load that only stands counts once.
+func (g *gauge) staysExhausted() bool {
+	const few = 3
+	return g.exhausted > few
 }
 
 // Load returns the latest.

@@ -96,6 +96,8 @@ func (g *Governor) work(isFlood bool) brake.Work {
 		return brake.FloodOfHits
 	case hasHits && g.meter.Now().Sub(g.flood.onset) < onsetTime:
 		return brake.BurstOfHits
+	case g.isRationed():
+		return brake.RationedHits
 	case hasHits:
 		return brake.SteadyHits
 	case isFlood:

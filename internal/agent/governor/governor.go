@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/brake"
+	"lull.example/lull/internal/hostapi"
 )
 
 // An allowance is a share of some resource, and for how long that can be taken at once.
@@ -77,6 +78,7 @@ type Governor struct {
 	meanCost time.Duration
 	quiet    time.Time        // when the host's allowance for quiet breakpoints is whole again
 	accounts map[Key]*account // of the breakpoints that have lately been passed
+	paces    hostapi.Paces
 }
 
 // A Key names a breakpoint as it is between two changes. Each starts afresh, since it may match quite other passes.
@@ -104,6 +106,7 @@ type account struct {
 	notBefore  time.Time
 	effort     float64 // its recent work, in passes listed; see payers
 	passage
+	ration
 }
 
 // New returns a host's governor.
@@ -124,7 +127,7 @@ func (g *Governor) Passed(breakpoint Key, at Seat, ago time.Duration) {
 	most := time.Duration(hotBurst[g.isBusy()]) * time.Second / hotPerSecond
 	if a.passesPaid = owe(a.passesPaid, then, time.Second, hotPerSecond, most); until(a.passesPaid, then) == most {
 		if then.After(a.hotUntil.Add(coolTime)) {
-			g.flood.onset = a.asked
+			g.noteOnset(breakpoint, a.asked)
 		}
 		a.hotUntil = then.Add(time.Second)
 	}
@@ -244,7 +247,8 @@ func (g *Governor) account(breakpoint Key, now time.Time) *account {
 	a := g.accounts[breakpoint]
 	if a == nil {
 		a = &account{logs: breakpoint.Logs}
-		g.accounts[breakpoint], g.flood.onset = a, now
+		g.accounts[breakpoint] = a
+		g.noteOnset(breakpoint, now)
 	}
 	a.asked = now
 	return a
@@ -259,6 +263,9 @@ func (g *Governor) review(fleetTime time.Duration) (load float64) {
 		g.meanCost = (g.meanCost + min(g.recent.cpu/time.Duration(g.recent.works), longestWork)) / 2
 	}
 	elapsed := g.timeAtFullRate(now.Sub(g.recent.began), fleetTime)
+	if g.isRationed() { // its reads, and the snapshots of a shared fleet, would cost as much under the brake
+		g.recent.cpu = min(g.recent.cpu, time.Duration(g.recent.passes)*listingCost)
+	}
 	if until(g.paidAt, now) > allowed.credit {
 		load = float64(g.recent.cpu) / float64(elapsed) / (max(allowed.share, floodShare) * g.cores())
 	}

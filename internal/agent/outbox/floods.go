@@ -16,11 +16,27 @@ const (
 	gatherTime = 250 * time.Millisecond
 	// gatherHits ends the wait sooner, long before a ring could fill.
 	gatherHits = 1024
+	// rationedGatherHits is gatherHits for those of rationed breakpoints, which are spread over several rings.
+	rationedGatherHits = 4096
 	// floodMemory is how long a breakpoint counts as past its budget after a hit that was not read.
 	floodMemory = time.Second
 )
 
-// mayGather reports whether a hit may wait for others. The caller has the lock.
+// Ration takes the coordinator's latest paces, which it does not change.
+func (o *Outbox) Ration(paces hostapi.Paces) { o.locked(func() { o.paces = paces }) }
+
+// isSeldomRead is IsSeldomRead for a caller that has the lock.
+func (o *Outbox) isSeldomRead(breakpoint int) bool {
+	return o.paces[breakpoint] >= hostapi.RationedGather
+}
+
+// IsSeldomRead reports whether a breakpoint has so slow a pace that nobody waits for one of its hits.
+func (o *Outbox) IsSeldomRead(breakpoint int) (is bool) {
+	o.locked(func() { is = o.isSeldomRead(breakpoint) })
+	return is
+}
+
+// mayGather reports whether the last hit of the queue may wait for others. The caller has the lock.
 func (o *Outbox) mayGather(record *hostapi.HitRecord, now time.Time) bool {
 	if record.Kind != api.HitCapture && record.Kind != api.HitLog || record.HitCondition != "" {
 		return false
@@ -29,17 +45,50 @@ func (o *Outbox) mayGather(record *hostapi.HitRecord, now time.Time) bool {
 	if record.Skipped {
 		o.lastUnread[record.Breakpoint] = now
 	}
-	return now.Sub(last) < floodMemory
+	if o.isSeldomRead(record.Breakpoint) {
+		return len(o.queue) < rationedGatherHits
+	}
+	o.unrationed = o.added
+	return now.Sub(last) < floodMemory && len(o.queue) < gatherHits
+}
+
+// awaitUrgent waits for gatherTime at most, and reports whether all hits in the queue may then wait longer.
+func (o *Outbox) awaitUrgent(ctx context.Context) (mayWait bool) {
+	ctx, cancel := context.WithTimeout(ctx, gatherTime)
+	defer cancel()
+	isUrgent := func() bool { return o.urgent > o.written || o.flushing > 0 }
+	_ = o.Changed.Until(ctx, func() (urgent bool) {
+		o.locked(func() { urgent = isUrgent() })
+		return urgent
+	})
+	o.locked(func() { mayWait = !isUrgent() && o.unrationed <= o.written })
+	return mayWait
+}
+
+// rationedStacksLast moves the few captures that were read at a slow pace behind a write's other hits, whose bundle each would end.
+// Captures are listed as each is done, so they have no order to keep.
+func (o *Outbox) rationedStacksLast(records []hostapi.HitRecord) []hostapi.HitRecord {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	var read []hostapi.HitRecord
+	rest := records[:0]
+	for i := range records {
+		if record := &records[i]; record.Kind == api.HitCapture && record.Stack != nil && record.HitCondition == "" && o.isSeldomRead(record.Breakpoint) {
+			read = append(read, *record)
+		} else {
+			rest = append(rest, *record)
+		}
+	}
+	return append(rest, read...)
 }
 
 // gather waits for more hits, while none in the queue is urgent.
 func (o *Outbox) gather(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, gatherTime)
-	defer cancel()
-	_ = o.Changed.Until(ctx, func() (urgent bool) {
-		o.locked(func() { urgent = o.urgent > o.written || o.flushing > 0 })
-		return urgent
-	})
+	for range hostapi.RationedGather / gatherTime {
+		if !o.awaitUrgent(ctx) {
+			break
+		}
+	}
 	o.locked(func() {
 		maps.DeleteFunc(o.lastUnread, func(_ int, at time.Time) bool { return time.Since(at) >= floodMemory })
 	})

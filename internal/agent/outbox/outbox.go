@@ -44,11 +44,13 @@ type Outbox struct {
 
 	mu             sync.Mutex // may be taken in a transaction; nothing is taken under it
 	queue          []queuedHit
-	queued         int               // its bytes
-	standingIn     map[string]bool   // the hits that have stand-ins, by id
-	expected       map[int]int       // hits that are on their way to a disk, by breakpoint
-	added, written uint64            // hits that have joined the queue, and that have reached a disk
-	urgent         uint64            // the last of those added that must not wait for others
+	queued         int             // its bytes
+	standingIn     map[string]bool // the hits that have stand-ins, by id
+	expected       map[int]int     // hits that are on their way to a disk, by breakpoint
+	added, written uint64          // hits that have joined the queue, and that have reached a disk
+	urgent         uint64          // the last of those added that must not wait for others
+	unrationed     uint64          // the last that may wait only for gatherTime
+	paces          hostapi.Paces
 	flushing       int               // callers that wait for the queue
 	lastUnread     map[int]time.Time // by breakpoint; see mayGather
 	lastWrite      hitlog.Stamp      // of this run
@@ -106,7 +108,7 @@ func (o *Outbox) Add(record hostapi.HitRecord, saved func()) {
 	o.added, o.queued = o.added+1, o.queued+bytesOf(&record)
 	o.queue = append(o.queue, queuedHit{record, saved})
 	wasUrgent := o.urgent > o.written
-	if !o.mayGather(&record, time.Now()) || len(o.queue) >= gatherHits {
+	if !o.mayGather(&record, time.Now()) {
 		o.urgent = o.added
 	}
 	if len(o.queue) == 1 || !wasUrgent && o.urgent == o.added {
@@ -159,11 +161,11 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 		var waiting []queuedHit
 		o.locked(func() { waiting = firstWrite(o.queue) })
 		saved := len(waiting)
-		var records []hostapi.HitRecord
+		records := make([]hostapi.HitRecord, 0, len(waiting))
 		for _, hit := range waiting {
 			records = append(records, hit.record)
 		}
-		if o.save(records, func(*store.Tx) {}) != nil {
+		if o.save(o.rationedStacksLast(records), func(*store.Tx) {}) != nil {
 			if records, saved = firstLoad(waiting, judge); saved == 0 {
 				notify.Sleep(ctx, time.Second/writesPerSecond)
 				continue

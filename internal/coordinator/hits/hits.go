@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
@@ -20,7 +21,7 @@ var limits = hitlog.Limits{Hits: 2_000_000, StackBytes: 1 << 30}
 // Migration converts a coordinator's file of an older format.
 var Migration = hitlog.Migration(limits, true)
 
-// A Store lists each hit once, however often it is reported. It has no lock but the disk's.
+// A Store lists each hit once, however often it is reported. It is safe for concurrent use.
 type Store struct {
 	db      *store.DB
 	log     hitlog.Log
@@ -28,6 +29,7 @@ type Store struct {
 	added   atomic.Uint64 // hits since the start
 	refused sync.Map      // of errors, by the source whose last hits could not be stored
 	behind  Behind
+	ration  ration
 
 	room, unloggedRoom room
 }
@@ -92,6 +94,7 @@ func (s *Store) Exchange(host string, message hitlog.Message) (hitlog.Message, e
 			s.refused.Store(source{host: host}, err)
 			return hitlog.Message{}, err
 		}
+		s.ration.note(host, added, time.Now())
 		for record, hits := range added.Alike() {
 			s.announceAlike(record, hits)
 		}

@@ -1,0 +1,75 @@
+package governor
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"lull.example/lull/internal/hostapi"
+)
+
+// In a large fleet, the coordinator gives each busy breakpoint a pace, which keeps all hosts' reads within what it can store.
+
+// listingCost is about the CPU time for one hit that is not read.
+const listingCost = 25 * time.Microsecond
+
+// A ration is one breakpoint's part of the fleet's budget. It ends with its account, once the passes have.
+type ration struct {
+	pace     time.Duration // 0 if the breakpoint is not rationed
+	nextRead time.Time
+}
+
+// Ration takes the coordinator's latest paces, which it does not change.
+func (g *Governor) Ration(paces hostapi.Paces) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.meter.Now()
+	g.paces = paces
+	for key, a := range g.accounts {
+		a.setPace(paces[key.Breakpoint], now)
+	}
+}
+
+func (r *ration) setPace(pace time.Duration, now time.Time) {
+	left := rand.Float64() // so that the hosts' turns are spread out
+	if r.pace > 0 {
+		left = float64(until(r.nextRead, now)) / float64(r.pace)
+	}
+	r.pace, r.nextRead = pace, now.Add(time.Duration(left*float64(pace)))
+}
+
+// AdmitRationed is Admit for a hit that must also keep to its breakpoint's pace, if that has one.
+func (g *Governor) AdmitRationed(breakpoint Key) (wait time.Duration) {
+	if wait = g.takeTurn(breakpoint); wait > 0 {
+		return wait
+	}
+	return g.Admit(breakpoint)
+}
+
+func (g *Governor) takeTurn(breakpoint Key) (wait time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.meter.Now()
+	a := g.account(breakpoint, now)
+	if now.Before(a.nextRead) {
+		return min(a.nextRead.Sub(now), longestWait)
+	}
+	a.nextRead = now.Add(a.pace)
+	return 0
+}
+
+// isRationed reports whether some breakpoint that is being passed has a pace. The caller has the lock.
+func (g *Governor) isRationed() bool {
+	for _, a := range g.accounts {
+		if a.pace > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// noteOnset says that a breakpoint's first reads may come in a burst. Those of one that has a pace cannot. The caller has the lock.
+func (g *Governor) noteOnset(breakpoint Key, now time.Time) {
+	if g.paces[breakpoint.Breakpoint] == 0 {
+		g.flood.onset = now
+	}
+}

@@ -1,0 +1,124 @@
+package hits
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/hostapi"
+)
+
+// Each host keeps to a budget of its own, but many hosts together read more than the coordinators can store.
+// So the captures and logpoints that are busy across a large fleet also share one budget. Their other hits are listed unread.
+
+const (
+	// readsPerSecond is the fleet's budget, in captures. It is about a fifth of what three coordinators can store.
+	readsPerSecond = 100
+	// logsPerCapture is how many messages cost as much as one capture.
+	logsPerCapture = 4
+	// fewHosts is how many can have busy breakpoints with no more than their own budgets.
+	fewHosts = 8
+	// A capture is busy once it has had quietPerSecond hits a second, and as many more as would take quietBurst.
+	quietPerSecond, quietBurst = 10, 10 * time.Second
+	// A busy breakpoint is rationed once its hits are partBurst ahead of its part of the budget.
+	partBurst = 2 * time.Second
+	// hostMemory is how long a host counts as having a breakpoint's hits.
+	hostMemory = 10 * time.Second
+	// rationPeriod is how often the budget is shared out again.
+	rationPeriod = 100 * time.Millisecond
+)
+
+// A ration shares out the fleet's budget. It is safe for concurrent use, and its zero value is ready.
+type ration struct {
+	mu       sync.Mutex
+	demands  map[int]*demand // by breakpoint
+	paces    hostapi.Paces   // never changed in place
+	sharedAt time.Time
+}
+
+// A demand is how one breakpoint has been hit lately.
+type demand struct {
+	owner string
+	cost  time.Duration // of one read, where a capture's is a second
+	hosts map[string]time.Time
+	parts int // its part of the budget is one in so many
+	// These are its debts to a quiet breakpoint's allowance, and to its part.
+	quiet, part debt
+}
+
+// A debt is the time at which an allowance is whole again.
+type debt struct{ paidAt time.Time }
+
+// add lets the debt pass its credit by a little, so that it stays overdrawn between a host's reports.
+func (d *debt) add(cost, credit time.Duration, now time.Time) {
+	owed := max(0, d.paidAt.Sub(now)) + cost
+	d.paidAt = now.Add(min(owed, credit+2*hostapi.RationedGather))
+}
+
+func (d *debt) exceeds(credit time.Duration, now time.Time) bool { return d.paidAt.Sub(now) > credit }
+
+// note counts a host's new hits.
+func (r *ration) note(host string, added hitlog.Added, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.demands == nil {
+		r.demands = map[int]*demand{}
+	}
+	for record, hits := range added.Alike() {
+		if record.Kind != api.HitCapture && record.Kind != api.HitLog {
+			continue
+		}
+		d := r.demands[record.Breakpoint]
+		if d == nil {
+			d = &demand{parts: 1, hosts: map[string]time.Time{}}
+			r.demands[record.Breakpoint] = d
+		}
+		d.owner, d.cost, d.hosts[host] = record.Owner, time.Second, now
+		if record.Kind == api.HitLog {
+			d.cost /= logsPerCapture
+		}
+		cost := time.Duration(hits) * d.cost
+		d.quiet.add(cost/quietPerSecond, quietBurst, now)
+		d.part.add(cost*time.Duration(d.parts)/readsPerSecond, partBurst, now)
+	}
+}
+
+// share gives each user with busy breakpoints an equal part, which those breakpoints and then their hosts share equally.
+func (r *ration) share(now time.Time) hostapi.Paces {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now.Sub(r.sharedAt) < rationPeriod {
+		return r.paces
+	}
+	r.paces, r.sharedAt = nil, now
+	busy, busyHosts, busyOfUser := map[int]*demand{}, map[string]bool{}, map[string]int{}
+	for breakpoint, d := range r.demands {
+		maps.DeleteFunc(d.hosts, func(_ string, at time.Time) bool { return now.Sub(at) > hostMemory })
+		d.parts = 1
+		if len(d.hosts) == 0 {
+			delete(r.demands, breakpoint)
+		} else if d.quiet.exceeds(quietBurst, now) {
+			busy[breakpoint] = d
+			busyOfUser[d.owner]++
+			for host := range d.hosts {
+				busyHosts[host] = true
+			}
+		}
+	}
+	if len(busyHosts) <= fewHosts {
+		return nil
+	}
+	r.paces = hostapi.Paces{}
+	for breakpoint, d := range busy {
+		d.parts = len(busyOfUser) * busyOfUser[d.owner]
+		if d.part.exceeds(partBurst, now) {
+			r.paces[breakpoint] = time.Duration(d.parts*len(d.hosts)) * d.cost / readsPerSecond
+		}
+	}
+	return r.paces
+}
+
+// Paces says how often each host may read the fleet's busy breakpoints.
+func (s *Store) Paces() hostapi.Paces { return s.ration.share(time.Now()) }
