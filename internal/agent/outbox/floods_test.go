@@ -1,7 +1,9 @@
 package outbox
 
 import (
+	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -48,4 +50,47 @@ func TestOnlyAFloodsHitsWaitForOthers(t *testing.T) {
 			t.Error("a flush waited for more hits")
 		}
 	})
+}
+
+func TestRationedHitsWaitLongerButHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rationed, flooding, quiet = 1, 2, 3
+		o := open(t)
+		o.Ration(hostapi.Paces{rationed: hostapi.RationedGather})
+		go func() { _ = o.Write(t.Context(), nil, nil) }()
+		added := 0
+		timeToSave := func(breakpoints ...int) time.Duration {
+			began := time.Now()
+			var saving sync.WaitGroup
+			for _, breakpoint := range breakpoints {
+				added++
+				record := hostapi.HitRecord{Hit: api.Hit{ID: strconv.Itoa(added), Breakpoint: breakpoint, Kind: api.HitCapture}, Skipped: breakpoint != quiet}
+				saving.Add(1)
+				o.Expect(breakpoint)
+				o.Add(record, saving.Done)
+			}
+			saving.Wait()
+			return time.Since(began)
+		}
+		timeToSave(flooding)
+		got := []time.Duration{timeToSave(rationed, flooding), timeToSave(rationed, quiet), timeToSave(rationed)}
+		if want := []time.Duration{gatherTime, 0, hostapi.RationedGather}; !slices.Equal(got, want) {
+			t.Errorf("they waited %v, want %v", got, want)
+		}
+	})
+}
+
+func TestOnlyRationedCapturesMoveInAWrite(t *testing.T) {
+	o := open(t)
+	o.Ration(hostapi.Paces{1: hostapi.RationedGather})
+	hit := func(id string, breakpoint int, stack []byte) hostapi.HitRecord {
+		return hostapi.HitRecord{Hit: api.Hit{ID: id, Breakpoint: breakpoint, Kind: api.HitCapture}, Stack: stack}
+	}
+	order := ""
+	for _, record := range o.rationedStacksLast([]hostapi.HitRecord{hit("a", 1, []byte{1}), hit("b", 2, []byte{1}), hit("c", 1, []byte{1}), hit("d", 1, nil)}) {
+		order += record.ID
+	}
+	if order != "bdac" {
+		t.Errorf("the order is %s", order)
+	}
 }
