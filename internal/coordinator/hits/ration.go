@@ -11,15 +11,15 @@ import (
 )
 
 // Each host keeps to a budget of its own, but many hosts together read more than the coordinators can store.
-// So the captures and logpoints that are busy across a large fleet also share one budget. Their other hits are listed unread.
+// So the captures and logpoints that are busy across a large or shared fleet also share one budget. Their other hits are listed unread.
 
 const (
 	// readsPerSecond is the fleet's budget, in captures. It is about a fifth of what three coordinators can store.
 	readsPerSecond = 100
 	// logsPerCapture is how many messages cost as much as one capture.
 	logsPerCapture = 4
-	// fewHosts is how many can have busy breakpoints with no more than their own budgets.
-	fewHosts = 8
+	// The hosts' own budgets are enough while the busy breakpoints are on fewHosts, and are those of fewUsers.
+	fewHosts, fewUsers = 8, 4
 	// A capture is busy once it has had quietPerSecond hits a second, and as many more as would take quietBurst.
 	quietPerSecond, quietBurst = 10, 10 * time.Second
 	// A busy breakpoint is rationed once its hits are partBurst ahead of its part of the budget.
@@ -107,7 +107,7 @@ func (r *ration) share(now time.Time) hostapi.Paces {
 			}
 		}
 	}
-	if len(busyHosts) <= fewHosts {
+	if len(busyHosts) <= fewHosts && len(busyOfUser) <= fewUsers {
 		return nil
 	}
 	r.paces = hostapi.Paces{}

@@ -54,6 +54,17 @@ func TestBusyBreakpointsShareTheFleetsBudget(t *testing.T) {
 	}
 }
 
+func TestManyUsersShareTheBudgetOfASmallFleetToo(t *testing.T) {
+	var watchers []watcher
+	for user := range fewUsers + 1 {
+		watchers = append(watchers, watcher{fmt.Sprint("user", user), api.HitCapture, 2, 50})
+	}
+	few, many := report(new(ration), 0, 20, watchers[1:]...), report(new(ration), 0, 20, watchers...)
+	if len(few) != 0 || len(many) != len(watchers) || many[1] != 100*time.Millisecond {
+		t.Errorf("the paces are %v, and with one more user %v", few, many)
+	}
+}
+
 func TestARationEndsSoonAfterItsFlood(t *testing.T) {
 	r := new(ration)
 	if paces := report(r, 0, 1, watcher{"ada", api.HitCapture, 20, 1000}); len(paces) != 1 {
