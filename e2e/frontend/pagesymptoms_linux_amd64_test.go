@@ -57,3 +57,21 @@ func TestThePageStartsFromASymptom(t *testing.T) {
 	b.click("button", "Snapshot it now")
 	b.shows("#stack", "pricing-1", "main.main")
 }
+
+func TestThePageFindsAnErrorInAnyGroup(t *testing.T) {
+	s := startShop(t)
+	s.awaitMembers()
+	b := openBrowser(t)
+	s.write("pricing.address", "127.0.0.1:0") // nothing listens there, so checkout fails
+	b.logIn(s.user, "code/pricing", "sam", "snapshot")
+	b.pointAt("#setting label", "in every group")
+	b.enter("[name=location]", "error")
+	b.shows("#outcome", "at error waits in 2 processes")
+	s.order(6)()
+	b.pointAt("#outcome a", "Open the hit")
+	b.shows(".heading", "An error in checkout-1")
+	b.shows("#source .current", "http.StatusBadGateway")
+	b.pointAt("#stack .frame", "lullHandlerError")
+	b.shows("#variables", "502")
+	b.shows("#hit", "This frame is lull's own")
+}

@@ -59,6 +59,29 @@ func TestPromptTakesDelvesOffsetsAndOptions(t *testing.T) {
 	inOrder(t, stdout, "// QUOTE", fmt.Sprintf("Breakpoint 2 on pricing at shop/shop.go:%d ", quoteLine+1), "quantity = 6\n", "// QUOTE")
 }
 
+func TestPromptShowsCodeBeforeAnyHit(t *testing.T) {
+	s := startShop(t)
+	s.awaitMembers()
+	code, stdout, stderr := s.try(fmt.Sprintf(`sources pricing
+funcs pricing
+types checkout ord
+list pricing main.quote
+list
+list checkout shop.go:%d
+list checkout shop.go
+goroutine pricing
+status
+`, callLine), "debug")
+	equal(t, "the exit code and errors", fmt.Sprint(code, stderr), "0")
+	inOrder(t, stdout, "shop/shop.go\nmain.", "main.quote\nmain.order\n", "func quote(", "// QUOTE", "// CALL", "1  // Shop is", "globals of pricing-1", "The fleet is running.")
+	equal(t, "whether a line is marked as current", strings.Contains(stdout, "=>"), false)
+
+	_, stdout, stderr = s.try("funcs main\nlist\nlist pricin main.quote\nlist pricing nosuch.go:1\nlist pricing errors.go:1\nbreak pricing\nuntil pricing quote if quantity > 1\n", "debug")
+	equal(t, "the output of mistakes", strings.Contains(stdout, "shop.go"), false)
+	inOrder(t, stderr, "`funcs GROUP [REGEXP]`", "`list GROUP main.main`", `did you mean "pricing"`, "has no file nosuch.go", "give more of the path",
+		"put a location after the group pricing", "takes no condition")
+}
+
 // A screen is a prompt on a pseudo-terminal.
 type screen struct {
 	t        testing.TB

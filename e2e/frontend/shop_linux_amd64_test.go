@@ -168,6 +168,12 @@ func (s shop) invite(name, role string) user {
 	return other
 }
 
+// awaitMembers waits until the coordinator has heard of both services, which may be after they listen.
+func (s shop) awaitMembers() {
+	s.T.Helper()
+	rig.Until(s.T, "both services are listed", func() bool { return len(s.status().Processes) == 2 })
+}
+
 // awaitBreakpoints waits until the fleet has so many breakpoints, all of them armed.
 func (s shop) awaitBreakpoints(n int) {
 	s.T.Helper()

@@ -52,6 +52,8 @@ func (p *prompt) setBreakpoint(ctx context.Context, args string, spec api.Breakp
 	b, err := api.Break.Call(ctx, p.rpc, spec)
 	if err == nil {
 		p.showNew(b)
+	} else if len(words) == 1 && p.isGroup(ctx, words[0]) {
+		return fmt.Errorf("put a location after the group %s; `funcs %[1]s .` lists its functions (%w)", words[0], err)
 	}
 	return err
 }

@@ -35,16 +35,21 @@ func (p *prompt) complete(ctx context.Context, line string) []string {
 	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
 	defer cancel()
 	word := lastWord(line)
+	fits := func(w string) bool { return w != "" && strings.HasPrefix(w, word) }
 	var words []string
 	switch kindOf(line) {
 	case commandNames:
 		words = allNames()
 	case locations:
-		if len(earlierWords(line)) == 1 {
+		earlier := earlierWords(line)
+		if len(earlier) == 1 {
 			words, _ = p.members(ctx)
 		}
-		if !slices.ContainsFunc(words, func(group string) bool { return strings.HasPrefix(group, word) }) {
+		if !slices.ContainsFunc(words, fits) {
 			words = append(words, p.locations(ctx)...)
+		}
+		if len(earlier) == 2 && (word == "" || !slices.ContainsFunc(words, fits)) { // last, since a reader may have to load the build
+			words = append(words, p.locationsInBuild(ctx, earlier[1])...)
 		}
 	case members:
 		words = slices.Concat(p.members(ctx))
@@ -56,7 +61,7 @@ func (p *prompt) complete(ctx context.Context, line string) []string {
 			words = append(words, hit.ID)
 		}
 	}
-	words = slices.DeleteFunc(words, func(w string) bool { return w == "" || !strings.HasPrefix(w, word) })
+	words = slices.DeleteFunc(words, func(w string) bool { return !fits(w) })
 	slices.Sort(words)
 	return slices.Compact(words)
 }
@@ -96,7 +101,7 @@ func sharedPrefix(words []string) string {
 	return strings.ToValidUTF8(first[:n], "")
 }
 
-// members returns the fleet's groups and processes, or none if it does not answer.
+// members returns the group and the name of each process, or none if the fleet does not answer.
 func (p *prompt) members(ctx context.Context) (groups, processes []string) {
 	status, _ := api.GetStatus.Call(ctx, p.rpc, api.None{})
 	for _, process := range status.Processes {
@@ -124,6 +129,26 @@ func (p *prompt) locations(ctx context.Context) []string {
 		}
 		return ctx.Err()
 	})
+	return words
+}
+
+// locationsInBuild offers a group's own files and functions.
+func (p *prompt) locationsInBuild(ctx context.Context, group string) []string {
+	members, err := p.goMembers(ctx, group)
+	if err != nil {
+		return nil
+	}
+	own := func(kind api.SymbolKind) []string {
+		list, _ := api.GetSymbols.Call(ctx, p.rpc, api.SymbolsRequest{Process: members[0].Name, Kind: kind, Own: true})
+		return list.Names
+	}
+	var words []string
+	for _, file := range own(api.Files) {
+		words = append(words, path.Base(file)+":")
+	}
+	for _, function := range own(api.Functions) {
+		words = append(words, render.Function(function))
+	}
 	return words
 }
 

@@ -191,6 +191,9 @@ func (p *prompt) step(ctx context.Context, kind api.StepKind, args string) error
 }
 
 func (p *prompt) until(ctx context.Context, args string) error {
+	if _, condition := cutCondition(args); condition != "" {
+		return errors.New("`until` takes no condition; give the same place and condition to `break`, and then `continue`")
+	}
 	var request api.StepRequest
 	var spec api.BreakpointSpec
 	flags := newFlags()

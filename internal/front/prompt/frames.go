@@ -13,9 +13,6 @@ import (
 	"lull.example/lull/internal/front/render"
 )
 
-// radius is how many lines a listing shows on each side.
-const radius = 5
-
 func (p *prompt) choose(scope api.Scope) { p.scope, p.listed = scope, api.Frame{} }
 
 // selected returns the selected frame, unless it is a gap.
@@ -126,52 +123,6 @@ func (p *prompt) move(ctx context.Context, args string, direction int) error {
 	return p.visit(ctx, scope)
 }
 
-func (p *prompt) list(ctx context.Context, args string) error {
-	at, err := p.selected(ctx)
-	if err != nil {
-		return err
-	}
-	centre, marked := at, at.Line
-	switch file, line, hasFile := strings.Cut(args, ":"); {
-	case hasFile:
-		if !strings.HasSuffix("/"+at.File, "/"+file) {
-			centre.File, centre.SourceSum = p.knownFile(ctx, file), ""
-		}
-		centre.Line, err = number(line, required)
-	case args != "":
-		centre.Line, err = lineNear(args, at.Line)
-	case p.listed.File != "":
-		centre = p.listed
-		centre.Line += 2*radius + 1
-	}
-	if err != nil {
-		return err
-	}
-	source, err := client.Source(ctx, p.rpc, centre)
-	if err != nil {
-		return err
-	}
-	if centre.File != at.File {
-		marked = 0
-	}
-	if lines := strings.Count(source.Text, "\n"); centre.Line-radius > lines {
-		p.listed = api.Frame{}
-		return fmt.Errorf("the file ends at line %d", lines)
-	}
-	p.listed = centre
-	p.out.Source(source, centre.Line, marked, radius)
-	return nil
-}
-
-// knownFile returns the file of the stack that ends in suffix, or else suffix.
-func (p *prompt) knownFile(ctx context.Context, suffix string) string {
-	stack, _ := api.GetStack.Call(ctx, p.rpc, client.StackOf(p.scope)) // with no stack, none is known
-	if i := slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return strings.HasSuffix(f.File, "/"+suffix) }); i >= 0 {
-		return stack.Frames[i].File
-	}
-	return suffix
-}
-
 // process returns the name of the process that is being looked at.
 func (p *prompt) process(ctx context.Context) (string, error) {
 	if p.scope.Process != "" && p.scope.Goroutine == 0 {
@@ -227,8 +178,10 @@ func (p *prompt) goroutine(ctx context.Context, args string) (err error) {
 		}
 	}
 	if id == "" {
-		if _, processes := p.members(ctx); p.scope.Hit == "" && !slices.Contains(processes, process) {
-			return fmt.Errorf("there is no process %q; `status` lists them", process)
+		if p.scope.Hit == "" {
+			if process, err = p.oneProcess(ctx, process); err != nil {
+				return err
+			}
 		}
 		p.choose(api.Scope{Hit: p.scope.Hit, Process: process})
 		p.out.Linef("`print` now reads the globals of %s.", process)
@@ -239,6 +192,21 @@ func (p *prompt) goroutine(ctx context.Context, args string) (err error) {
 		return err
 	}
 	return p.visit(ctx, api.Scope{Hit: p.scope.Hit, Process: process, Goroutine: int64(n), Opening: true})
+}
+
+// oneProcess returns the process of a name, or the only member of the group of that name.
+func (p *prompt) oneProcess(ctx context.Context, name string) (string, error) {
+	groups, processes := p.members(ctx)
+	switch first := slices.Index(groups, name); {
+	case slices.Contains(processes, name):
+		return name, nil
+	case first < 0:
+		return "", fmt.Errorf("there is no process %q; `status` lists them", name)
+	case slices.Contains(groups[first+1:], name):
+		return "", fmt.Errorf("the group %s has several processes; name one, such as %s", name, processes[first])
+	default:
+		return processes[first], nil
+	}
 }
 
 func (p *prompt) hit(ctx context.Context, id string) error {

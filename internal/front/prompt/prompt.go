@@ -41,6 +41,7 @@ type prompt struct {
 	scope api.Scope      // the selected frame
 	// listed is where the last listing was centred; it is zero after the frame changes.
 	listed   api.Frame
+	marked   int      // the line that the last listing marks as current, or 0
 	unopened []string // snapshots that came while no command was waiting for them
 	displays []string // expressions to show at each stop; "" where one was removed
 	repeat   string   // what an empty line runs

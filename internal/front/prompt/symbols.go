@@ -19,12 +19,20 @@ func (p *prompt) symbols(ctx context.Context, kind api.SymbolKind, filter string
 }
 
 func listing(kind api.SymbolKind) func(*prompt, context.Context, string) error {
-	return func(p *prompt, ctx context.Context, filter string) error {
-		list, err := p.symbols(ctx, kind, filter)
-		if err == nil {
-			p.showNames(list)
+	return func(p *prompt, ctx context.Context, args string) (err error) {
+		request := api.SymbolsRequest{Hit: p.scope.Hit, Kind: kind, Filter: args}
+		request.Process, err = p.process(ctx)
+		// As in Delve, a lone word is a pattern wherever there is a selected process to match it in.
+		if group, filter := cutWord(args); (err != nil || filter != "") && p.isGroup(ctx, group) {
+			request = api.SymbolsRequest{Kind: kind, Filter: filter, Own: true}
+			request.Process, err = p.memberToRead(ctx, group)
+		} else if p.hasNoStop(err) {
+			err = fmt.Errorf("there is no stop to read, so name a group: `%s GROUP [REGEXP]`; `status` lists the groups", kind)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return show(ctx, p, api.GetSymbols, request, p.showNames)
 	}
 }
 

@@ -4,7 +4,7 @@
 import { address, here, link } from "./address.js";
 import { el } from "./dom.js";
 import { snapshotButton, snapshotFailure } from "./taking.js";
-import { byName, clockTime, count, duration, matches } from "./text.js";
+import { byName, clockTime, count, duration, matches, plural } from "./text.js";
 import { filterBox, note, panel, row, table } from "./widgets.js";
 
 /** Past this many hosts, each is a square and not a name. */
@@ -76,11 +76,14 @@ export function hostsPanel({ processes, hosts, state, clock }) {
 /** @param {string} value @param {string} label */
 const figure = (value, label) => el("div", "figure", el("b", "", value), el("span", "faint", label));
 
+/** @param {number} n @param {string} noun */
+const tally = (n, noun) => figure(n.toLocaleString("en"), plural(n, noun));
+
 /** @param {Status} status */
 export const summary = ({ processes, hosts, clock, state, outside, disk, gap, crashed = [] }) => el("div", { id: "summary" },
-  figure((processes?.length ?? 0).toLocaleString("en"), "processes"),
-  figure(new Set(processes?.map(({ group }) => group)).size.toLocaleString("en"), "groups"),
-  figure((hosts?.length ?? 0).toLocaleString("en"), "hosts"),
+  tally(processes?.length ?? 0, "process"),
+  tally(new Set(processes?.map(({ group }) => group)).size, "group"),
+  tally(hosts?.length ?? 0, "host"),
   !clock.learning && figure(duration(clock.lag_seconds), clock.catching_up || clock.repaying ? "behind real time, catching up" : "behind real time"),
   state === "running" && !clock.learning && figure(`${Number(clock.rate.toPrecision(3))}×`, "clock rate"),
   [clock.lag_warning, disk && `the coordinator ${disk}`, gap].map((text) => text && el("p", "warning", `Note: ${text}.`)),

@@ -8,8 +8,8 @@ import { globalsTab, goroutinesTab } from "./processes.js";
 import { ask, askAt, read } from "./readings.js";
 import { moment, session } from "./session.js";
 import { sourceFile } from "./source.js";
-import { sameFrame, stackList } from "./stack.js";
-import { clockTime, gapText, position, shortFunction } from "./text.js";
+import { failedFrame, sameFrame, stackList } from "./stack.js";
+import { clockTime, failureAt, gapText, position, shortFunction } from "./text.js";
 import { expressions, locals } from "./variables.js";
 import { failure, inferredMark, kindMark, note, panel, show } from "./widgets.js";
 
@@ -100,7 +100,7 @@ function situation({ hit, live, running }, name) {
 
 /** @param {Hit} hit @param {Content} state */
 const heading = (hit, state) => el("div", "heading",
-  el("h1", "", shortFunction(hit.function), el("span", "faint", ` in ${hit.process}`)),
+  el("h1", "", failureAt(hit) ?? shortFunction(hit.function), el("span", "faint", ` in ${hit.process}`)),
   el("p", "",
     kindMark(hit.kind), " ",
     hit.breakpoint ? [el("a", { href: link("hits", "", { breakpoint: hit.breakpoint }) }, `Breakpoint ${hit.breakpoint}`), " of"] : "By",
@@ -142,7 +142,7 @@ function stepLinks(id) {
 function pickedFrame(slot, { frames, opening = 0 }) {
   if (!address().query.frame) {
     picked = { slot, frames, index: 0 };
-    return opening;
+    return opening || failedFrame(frames);
   }
   const named = numberIn("frame");
   const index = picked.slot === slot && picked.index === named && picked.frames !== frames ? sameFrame(picked.frames, named, frames) : named;
@@ -171,7 +171,9 @@ function request(slot, stack, start) {
 /** @param {Frame} frame @param {Context} context @param {Variable[]} returned by the function that a step has just left */
 function framePanels(frame, context, returned = []) {
   const { process, group, file, line, source_sum: sum } = frame;
+  const failed = failureAt(frame);
   return [
+    failed ? panel(`${failed} in ${process}`, null, note("This frame is lull's own, and its variables describe the failure. Pick another frame to see your code.")) :
     panel([`${position(frame)} in ${process}`, frame.line_inferred && inferredMark("line inferred")], el("a", { href: link("code", group, { file, line }) }, "Open in Code"),
       sourceFile(sum ?? process, { hit: context.scope.hit, process, file, sum },
         { line, hint: "Set a breakpoint here", pick: (n) => location.assign(link("code", group, { file, line: n, set: 1 })) })),

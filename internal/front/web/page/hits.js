@@ -5,7 +5,7 @@ import { call } from "./api.js";
 import { el } from "./dom.js";
 import { read } from "./readings.js";
 import { session } from "./session.js";
-import { clockTime, count, position } from "./text.js";
+import { clockTime, count, failureAt, position } from "./text.js";
 import { form, inferredMark, kindMark, note, panel, row, show, steady, table } from "./widgets.js";
 
 const pageSize = 50;
@@ -62,7 +62,7 @@ export function hitList(filter, size, isNarrow = false) {
 }
 
 /** @param {Hit} hit */
-const place = (hit) => (hit.kind === "log" ? position(hit) : el("a", { href: link("hit", hit.id) }, position(hit))); // a logpoint has no stack to open
+const place = (hit, text = failureAt(hit) ?? position(hit)) => (hit.kind === "log" ? text : el("a", { href: link("hit", hit.id) }, text)); // a logpoint has no stack to open
 
 /** @param {Hit} hit */
 const remarks = (hit) => [

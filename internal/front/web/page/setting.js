@@ -32,14 +32,15 @@ let latest;
  */
 export function breakpointForm(group, place, close) {
   /** @param {Record<string, string>} fields */
-  async function submit({ location = place, condition, log, steps, times, pair }) {
+  async function submit({ location = place, condition, log, steps, times, pair, everywhere }) {
     if (isSending) {
       return;
     }
     [isSending, refusal] = [true, undefined];
     try {
       const breakpoint = await call("break", {
-        group, location, condition, log, times: Number(times), record: Number(steps ?? 0), mine: requests === "mine", ...(pair && { [requests]: pair }),
+        group: everywhere ? "*" : group, location, condition, log, times: Number(times), record: Number(steps ?? 0),
+        mine: requests === "mine", ...(pair && { [requests]: pair }),
         snapshot: kind.name === "snapshot", capture: kind.name === "capture",
       });
       latest = { breakpoint, wasListed: false };
@@ -78,6 +79,7 @@ export function breakpointForm(group, place, close) {
         el("option", { value: "" }, "all"), el("option", { value: "mine" }, `mine, with Lull-Tag: ${session.user?.name}`), picks.map((value) => el("option", { value }, `by ${value}`)))),
       requests !== "" && requests !== "mine" && field("As it entered the fleet", { name: "pair", required: true, pattern: "[^=]+=.*", placeholder: "NAME=VALUE" }),
       el("div", "row", el("button", { className: "primary", ariaDisabled: String(isSending) }, isSending ? "Arming…" : `Set ${kind.name}`), cancel)),
+    !place && el("label", "faint", el("input", { type: "checkbox", name: "everywhere" }), " in every group. At ", el("code", "", "error"), ", this finds the service that fails first."),
     refusal?.place === place && failure(refusal.error),
   ] : el("div", "row", el("span", "warning", `Your role is ${session.user?.role}. Ask an administrator for the role snapshot, which may set breakpoints.`), cancel));
 }
@@ -101,7 +103,7 @@ const choice = (option) => el("label", { title: hasRole(option.role) ? option.ab
  * @param {string} group
  */
 export function outcome(group) {
-  if (latest?.breakpoint.group !== group || latest.breakpoint.owner !== session.user?.name) {
+  if (!latest || ![group, "*"].includes(latest.breakpoint.group) || latest.breakpoint.owner !== session.user?.name) {
     return note("Click a line to set a snapshot, a capture or a logpoint on it.");
   }
   const { breakpoint } = latest;

@@ -1,7 +1,7 @@
 // A stack across services, with a heading at each hop, and library frames folded.
 
 import { el } from "./dom.js";
-import { count, functionOf, gapText, isOwn, position } from "./text.js";
+import { count, failureAt, functionOf, gapText, isOwn, position } from "./text.js";
 import { inferredMark, reveal } from "./widgets.js";
 
 /**
@@ -16,6 +16,15 @@ export function sameFrame(before, index, after) {
   const level = index + after.length - before.length;
   const alike = [...after.keys()].filter((i) => after[i].process === picked?.process && after[i].function === picked.function);
   return index === 0 ? 0 : alike.sort((a, b) => Math.abs(a - level) - Math.abs(b - level))[0] ?? 0;
+}
+
+/**
+ * Returns the program's own frame that answered with an error or panicked. It is 0 for other hits, and if the handler has returned.
+ * @param {Frame[]} frames
+ */
+export function failedFrame(frames) {
+  const [top] = frames;
+  return top && failureAt(top) ? Math.max(0, frames.findIndex((frame) => isOwn(frame) && frame.process === top.process && frame.hop === top.hop)) : 0;
 }
 
 /** @param {Frame} frame @param {boolean} isFirst */

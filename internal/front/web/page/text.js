@@ -4,7 +4,19 @@
  * @param {number} n
  * @param {string} noun
  */
-export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : noun.endsWith("s") ? "es" : "s"}`;
+export const plural = (n, noun) => `${noun}${n === 1 ? "" : noun.endsWith("s") ? "es" : "s"}`;
+
+/** @param {number} n @param {string} noun */
+export const count = (n, noun) => `${n.toLocaleString("en")} ${plural(n, noun)}`;
+
+/** lull build adds these empty functions, as the places of the locations error and handler-panic. */
+const failures = new Map([["runtime.lullHandlerError", "An error"], ["runtime.lullHandlerPanic", "A recovered panic"]]);
+
+/**
+ * Says how a request has failed, if a hit or a frame is in one of lull's functions for that.
+ * @param {{function: string}} place
+ */
+export const failureAt = (place) => failures.get(place.function);
 
 /** @param {string} name with its import path */
 export const shortFunction = (name) => name.replace(/^[^([]*\//, "");
