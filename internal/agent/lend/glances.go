@@ -333,7 +333,7 @@ func (a *Copies) look(g *glimpse, request freeze.GlanceRequest) error {
 	if err != nil {
 		return err
 	}
-	request.Pages, request.Fork = planned.Asked, g.whyUnforked == nil
+	request.Pages, request.LeastPages, request.Fork = planned.Asked, planned.Nearest, g.whyUnforked == nil
 	if request.Fork {
 		request.Unmapped, err = planned.SharedFiles()
 	}

@@ -40,6 +40,8 @@ type GlanceRequest struct {
 	// Pages are read in this order, for as long as there is time. If there are none, sleeping threads are left alone:
 	// a fork is of one moment whatever they do.
 	Pages []uint64
+	// LeastPages are read even if the tracer has spent its time waiting for a core. They must be few, and in memory.
+	LeastPages int
 	// Fork asks for a fork too, as package family describes it.
 	Fork     bool
 	Unmapped family.Unmapped
@@ -237,7 +239,7 @@ func (g *glance) read(p *process) {
 		p.seize()
 	}
 	size, deadline := os.Getpagesize(), time.Now().Add(readLimit-gatherLimit)
-	for pages := g.request.Pages; len(pages) > 0 && time.Now().Before(deadline); {
+	for pages := g.request.Pages; len(pages) > 0 && (len(g.Pages) < g.request.LeastPages || time.Now().Before(deadline)); {
 		run := 1
 		for run < min(len(pages), atOnce) && pages[run] == pages[0]+uint64(run*size) {
 			run++

@@ -37,6 +37,8 @@ type Glance struct {
 	listed func() (layout, error)
 	// Asked has the pages to read at that moment, most needed first.
 	Asked []uint64
+	// Nearest is how many of those are the request's own, which a copy must not lack.
+	Nearest int
 }
 
 // PlanGlance prepares to glance at a running process. If it is not to be forked, or its fork may not last, from.Roots must say what to read.
@@ -47,10 +49,11 @@ func PlanGlance(from Source) (*Glance, error) {
 	}
 	shared, fileRoom, room := without(within(l.external, l.changeable()), l.away), uint64(glancedFileBytes), uint64(glancedBytes)
 	ranked := [][]image.Range{shortestFirst(within(shared, l.written)), first(shortestFirst(without(shared, l.written)), &fileRoom)}
-	if from.Roots != nil {
-		ranked = slices.Insert(ranked, 0, nearRoots(from, l), l.globals)
-	}
 	g := &Glance{from: from, parent: l, pages: readAssigned(from)}
+	if from.Roots != nil {
+		near := nearRoots(from, l)
+		ranked, g.Nearest = slices.Insert(ranked, 0, near, l.globals), int(snapshot.SizeOf(near)/snapshot.PageSize)
+	}
 	isAsked := map[uint64]bool{}
 	for _, r := range slices.Concat(ranked...) {
 		for addr := r.Addr; addr < r.End() && room > 0; addr += snapshot.PageSize {
