@@ -11,3 +11,5 @@ But the simulator has no frozen threads, no cost of receiving and no TCP, and on
 - Do the services abort more than in a control of equal length?
 
 Only 1,000 machines can say. A few small ones come first, to try the scripts.
+
+A start of 1,000 was refused: no more than 500 could be had. So the same questions go to 500 machines, with ten processes on each host as before.
