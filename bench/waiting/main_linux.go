@@ -47,7 +47,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := stage.Run(ctx, o, func(s *stage.Stage) error {
 		r := run{stage: s, length: *length}
-		return r.measure(ctx, *rounds)
+		return errors.Join(r.measure(ctx, *rounds), r.tidy(context.WithoutCancel(ctx)))
 	})
 	stop()
 	if err != nil {
@@ -121,14 +121,32 @@ func (r *run) breakForEach(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) breakForAll(ctx context.Context) error {
+func (r *run) clearForEach(ctx context.Context) error {
 	for _, engineer := range r.engineers {
 		_, err := api.Clear.Call(ctx, engineer, api.ClearRequest{All: true})
 		if err != nil {
 			return err
 		}
 	}
-	_, err := api.Break.Call(ctx, r.stage.Admin, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Condition: "parcel.Lane < 0"})
+	return nil
+}
+
+// tidy takes the run's breakpoints off a fleet on other machines.
+func (r *run) tidy(ctx context.Context) error {
+	if !r.stage.IsRemote() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return errors.Join(r.clearForEach(ctx), r.clear(ctx))
+}
+
+func (r *run) breakForAll(ctx context.Context) error {
+	err := r.clearForEach(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = api.Break.Call(ctx, r.stage.Admin, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Condition: "parcel.Lane < 0"})
 	return err
 }
 
