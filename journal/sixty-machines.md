@@ -68,3 +68,9 @@ Twelve had not been listed, and one was gone when it was read, with the quota fu
 - **Three snapshots of 500 failed among the faults.** Three breakpoints were still set afterwards: two from the second before the leader was killed, and one from just after a host was destroyed.
   One engineer saw no whole hit in two minutes, which was not traced.
 - Seven requests passed their deadline in the last minute of the long crowd, and none in the control. That was not traced either.
+
+## The next questions
+
+- With one budget for the whole fleet's reading, do 55 real hosts and three coordinators bear 100 captures and logpoints beside snapshots and records?
+- Does the end of a lift cause aborts? Twenty cycles of `break` and `clear` take turns with a control of the same length.
+- What do the release's stops, mixed work and faults give, the last beside a control with the same faults?
