@@ -66,7 +66,7 @@ Twelve had not been listed, and one was gone when it was read, with the quota fu
 - **A snapshot costs over 3 s of CPU in all,** since every host applies its breakpoint two or three times and 29 MB reach three disks. Its stack makes 68 reads of agents.
 - **`print` takes 0.3 in the reader, and has a p99 of 136.** Most of that is spent in the coordinator, and was not traced.
 - **Three snapshots of 500 failed among the faults.** Three breakpoints were still set afterwards: two from the second before the leader was killed, and one from just after a host was destroyed.
-  One engineer saw no whole hit in two minutes, which was not traced.
+  One engineer saw no whole hit in two minutes. [Lost snapshots](lost-snapshots.md) traces all three.
 - Seven requests passed their deadline in the last minute of the long crowd, and none in the control. That was not traced either.
 
 ## The next questions

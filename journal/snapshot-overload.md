@@ -33,6 +33,34 @@ So on full cores engineers now wait, and services do not. Whether eight quiet th
 On the far fleet, in turn, the wait went from 236 ms (p99 303) to 178 (226), CPU from 1.01 s to 0.66, and the file from 10.5 MB to 13.5. Two other runs had 0.66 and 0.82 s.
 Of 0.66 s, S2 takes about 55 ms, reading and tracing the fork 55, sending and receiving 85, zstd 30, the first reading 65 and the collectors 30. No other part stood out. The target of 0.4 s is missed.
 
+## The size of a file
+
+One snapshot of ten processes had 122 MiB of pages. Half of those were heap, and made up 60% of the file. The runtime's own mappings and other memory outside the heap made up 25%, and globals 15%.
+
+| The reader's compression | MiB | Its CPU, ms |
+|---|---|---|
+| None, after S2 | 20.5 | 0 |
+| zstd's fastest level, which stores a block with few repeats as it is | 19.7 | 31 |
+| **That, with Huffman coding for such blocks** | **16.9** | **76** |
+| zstd's default level | 16.3 | 225 |
+| The fastest level, on the pages in place of S2's output | 14.7 | 289 |
+
+In turn on four threads, `bench/crowd --fleet far` then stored 12.2, 12.2 and 11.9 MB for a snapshot, against 14.2, 13.9 and 14.5. Its CPU was 868, 848 and 619 ms, against 862, 808 and 925, so other work on the machine hid the cost.
+The last run of the old code had an election, with a gap of 75 ms and a median wait of 3 s. Ten minutes of 250 engineers' snapshots on a disk of 24 GB would need a further factor of 2.5, which no compression gives.
+
+## Stalls of a forked process
+
+Four small services that wake every 2 ms shared two threads with two busy loops and a build. A watcher noted what each thread waited for in any gap of over 30 ms.
+
+| | Snapshots | Longest gap, ms | Gaps spent waiting for the memory map |
+|---|---|---|---|
+| No breakpoint | 0 | 51 of fleet time | 0 |
+| With `CAP_SYS_NICE` | 685 | 44 of fleet time | 0 |
+| The same, timed only in real time | 472 | 89, with every thread asleep or waiting for a core | 0 |
+| Without it | 392 | 91 of real time | 93 |
+
+So without that capability the cause is a forking thread that loses its core. With it, gaps of about 50 ms come as well with no snapshot.
+
 ## Decisions
 
 - **S2 on the host, and zstd on its output.** S2 takes 0.9 ns a byte, and zstd 2. MinLZ took about 15% less than S2 for the same size, but its CPU detection added 0.4 ms to every start of `lull`.
@@ -51,7 +79,8 @@ Of 0.66 s, S2 takes about 55 ms, reading and tracing the fork 55, sending and re
 
 ## Left
 
-- A checker saw one caller stall alone for 234 ms, on three shared threads. The cause is not known. Suspects are a starved tracer, and an agent that loses its core while it lists the parent's mappings.
+- A checker saw one caller stall alone for 234 ms, on three shared threads. It did not recur in 1,750 snapshots with `CAP_SYS_NICE`, and its cause is not known. A command that waited for all agents ended 29 ms after the stall,
+  which fits an agent that lost its core while it listed the parent's mappings.
 - `break` waits for every host. For one that has just been lost that takes 3 s, and then about 1 s until it leaves.
 - The next leader does not take up forks, so a snapshot that is still storing is lost with the leader, and retaken.
 - Leaving out dead objects on live pages would shrink a process by a third, but needs a map of them in the file.
