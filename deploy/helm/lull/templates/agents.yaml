@@ -31,8 +31,8 @@ spec:
             - {{ include "lull.field" (list "NODE_IP" "status.hostIP") }}
           resources: {requests: {cpu: 100m, memory: 64Mi}}
           securityContext:
-            # To trace services; to read their seccomp filters; to keep their connections alive in a pause.
-            capabilities: {add: [SYS_PTRACE, SYS_ADMIN, NET_ADMIN]}
+            # To trace services; to read their seccomp filters; to keep their connections alive in a pause; to fork them quickly on a busy node.
+            capabilities: {add: [SYS_PTRACE, SYS_ADMIN, NET_ADMIN, SYS_NICE]}
             appArmorProfile: {type: Unconfined}
           volumeMounts: [{name: state, mountPath: /var/lib/lull}, {name: shared, mountPath: /dev/shm}]
         - name: node
