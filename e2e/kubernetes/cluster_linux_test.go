@@ -40,18 +40,22 @@ func needCluster(t *testing.T) {
 	}
 }
 
-// install builds lull and its image, installs the chart, and logs in.
-func install(t *testing.T, values ...string) cluster {
+// connect builds the lull command, and installs nothing.
+func connect(t *testing.T) cluster {
 	needCluster(t)
 	dir := t.TempDir()
 	c := cluster{T: t, dir: dir, env: []string{"LULL_HOME=" + dir + "/home", "CGO_ENABLED=0"}}
 	c.run("go", "build", "-trimpath", "-o", dir, "./cmd/lull")
-	c.run("scripts/image", dir+"/lull.tar")
-	c.run("scripts/cluster", "load", dir+"/lull.tar")
+	return c
+}
+
+// install builds lull's image, installs the chart, and logs in.
+func (c cluster) install(values ...string) {
+	c.run("scripts/image", c.dir+"/lull.tar")
+	c.run("scripts/cluster", "load", c.dir+"/lull.tar")
 	c.inside(slices.Concat([]string{"helm", "upgrade", "--install", "lull", "deploy/helm/lull", "--namespace=lull", "--create-namespace", "--wait"}, values)...)
 	c.lull("login", "--kubernetes")
 	c.expectNoRestarts("lull")
-	return c
 }
 
 // step runs a subtest. Each builds on those before it, so the first failure ends the test.

@@ -18,6 +18,7 @@ import (
 var (
 	pauseFor = flag.Duration("pause", 5*time.Minute, "how long Fernhill's pause lasts")
 	churnFor = flag.Duration("churn", 20*time.Minute, "how long Fernhill's nodes come and go")
+	control  = flag.Bool("control", false, "change Fernhill's pods as in the pause, but on a cluster without lull")
 )
 
 const (
@@ -41,12 +42,18 @@ type fernhillWorkload struct {
 
 // TestFernhill needs five nodes: three for coordinators, two of which also have the stores, and two for services.
 func TestFernhill(t *testing.T) {
-	needCluster(t)
-	c := cluster{T: t}
+	c := connect(t)
 	nodes := strings.Fields(c.kubectl("get", "nodes", "--output=name"))
 	c.kubectl(slices.Concat([]string{"label", "--overwrite"}, nodes[:3], []string{forCoordinators})...)
 	c.kubectl(slices.Concat([]string{"label", "--overwrite"}, nodes[3:], []string{forServices})...)
-	c = install(t, "--set=nodeSelector."+forCoordinators)
+	c.kubectl("create", "namespace", "fernhill")
+	if *control {
+		c.step("it starts", startFernhill)
+		c.step("its pods change, without lull", changeWithoutLull)
+		return
+	}
+	c.install("--set=nodeSelector." + forCoordinators)
+	c.kubectl("label", "namespace", "fernhill", "lull.example/enrol=true")
 	c.step("it starts", startFernhill)
 	c.Run("the main job, through a long pause", func(t *testing.T) { debugFernhill(cluster{T: t, dir: c.dir, env: c.env}) }) // churn does not need its verdict
 	c.step("churn", churnFernhill)
@@ -77,10 +84,11 @@ func (c cluster) deployFernhill(workloads []fernhillWorkload) {
 func startFernhill(c cluster) {
 	c.run("sh", "-c", `cd examples/fernhill && "$0/lull" build --debug-main -o "$0/fernhill/" ./cmd/...`, c.dir)
 	c.loadImage("fernhill", c.dir+"/fernhill")
-	c.kubectl("create", "namespace", "fernhill")
-	c.kubectl("label", "namespace", "fernhill", "lull.example/enrol=true")
 
-	leader := c.leaderNode()
+	leader := c.nodes(forCoordinators)[0]
+	if !*control {
+		leader = c.leaderNode()
+	}
 	steady := slices.DeleteFunc(c.nodes(forCoordinators), func(node string) bool { return node == leader })
 	var stores []fernhillWorkload
 	single := func(group, name string, options ...string) fernhillWorkload {
@@ -125,10 +133,7 @@ func debugFernhill(c cluster) {
 	c.lull("break", "pricing", "pricing.go:20")
 	c.lull("wait", "--timeout", eventTimeout.String())
 	paused := time.Now()
-	c.kubectl("scale", "--namespace=fernhill", "deployment/tariffs", fmt.Sprint("--replicas=", 2+addedPods))
-	c.kubectl("delete", "pod", "--namespace=fernhill", "--wait=false", c.pods("fernhill", "app=routing")[0].Name)
-	c.kubectl("rollout", "restart", "--namespace=fernhill", "deployment/quotes")
-	drained := c.startDrain(c.nodes(forServices)[0])
+	changed := c.changePods()
 
 	stack := decode[api.Stack](c, c.lull("stack", "--json"))
 	for _, group := range []string{"pricing", "contracts", "gateway", "load"} {
@@ -147,15 +152,39 @@ func debugFernhill(c cluster) {
 	c.lull("clear", "--all")
 	c.lull("next")
 	c.lull("continue")
-	drained()
-	c.awaitRollouts("fernhill", "deployment/tariffs", "deployment/routing", "deployment/quotes", "deployment/gateway")
-	c.expectNoRestarts("fernhill")
+	changed()
 	c.expectRepayment()
+	c.expectCleanVerdict(since)
+}
+
+// changeWithoutLull is the control. It shows what Fernhill notices of Kubernetes and the machine alone.
+func changeWithoutLull(c cluster) {
+	since := time.Now()
+	changed := c.changePods()
+	changed()
+	c.expectCleanVerdict(since)
+}
+
+// changePods starts to add pods, delete one, roll a workload out and drain a node. It returns a function that waits for all of that.
+func (c cluster) changePods() (wait func()) {
+	c.kubectl("scale", "--namespace=fernhill", "deployment/tariffs", fmt.Sprint("--replicas=", 2+addedPods))
+	c.kubectl("delete", "pod", "--namespace=fernhill", "--wait=false", c.pods("fernhill", "app=routing")[0].Name)
+	c.kubectl("rollout", "restart", "--namespace=fernhill", "deployment/quotes")
+	drained := c.startDrain(c.nodes(forServices)[0])
+	return func() {
+		drained()
+		c.awaitRollouts("fernhill", "deployment/tariffs", "deployment/routing", "deployment/quotes", "deployment/gateway")
+		c.expectNoRestarts("fernhill")
+	}
+}
+
+func (c cluster) expectCleanVerdict(since time.Time) {
+	c.Helper()
 	verdict, err := c.try("", c.dir+"/fernhill/fernhill", "check", "--records", c.gatherRecords(), fmt.Sprint("--since=", since.UnixNano()))
 	c.Log(c.check(verdict, err))
 }
 
-// logVerdict is the control. It shows what Fernhill notices of the machine alone.
+// logVerdict shows what Fernhill noticed before the test disturbed it.
 func (c cluster) logVerdict(when string, until time.Time) {
 	out, _ := c.try("", c.dir+"/fernhill/fernhill", "check", "--records", c.dir+"/records", fmt.Sprint("--until=", until.UnixNano())) // the text has the verdict
 	c.Logf("%s:\n%s", when, out)

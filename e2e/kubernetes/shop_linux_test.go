@@ -89,7 +89,8 @@ func (c cluster) spareNode() string {
 }
 
 func TestShop(t *testing.T) {
-	c := install(t)
+	c := connect(t)
+	c.install()
 	c.step("a label enrols a namespace", enrolShop)
 	c.step("a stack crosses Services", readStack)
 	c.step("a snapshot keeps within a pod's memory", takeSnapshots)
