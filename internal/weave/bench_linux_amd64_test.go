@@ -53,7 +53,11 @@ func buildThree(b *testing.B, module, program string, layout int) (programs [3]s
 		b.Fatalf("%v: %s", err, out)
 	}
 	must.Succeed(b, Build(b.Context(), args(programs[1]), Stdio{Err: os.Stderr}))
-	must.Succeed(b, os.WriteFile(programs[2], must.Get(os.ReadFile(programs[0])), 0o755))
+	// All three are written alike, since a copy ran up to 7% slower than the file that the linker wrote.
+	for i, from := range []string{programs[0], programs[1], programs[0]} {
+		programs[i] += "-copy"
+		must.Succeed(b, os.WriteFile(programs[i], must.Get(os.ReadFile(from)), 0o755))
+	}
 	return programs
 }
 
