@@ -26,8 +26,8 @@ func TestOwnersHearWhyAConditionHasNoValue(t *testing.T) {
 	p.shows("Breakpoint 1: its condition could not be evaluated on ", "integer divide by zero")
 	e.awaitLine("integer divide by zero")
 
-	outOfBounds := "[{string(rune(quantity))[1]: index out of bounds [1] with length 1 3}] 0 0 "
-	want := "[{integer divide by zero 2}] 0 0 [{integer divide by zero 2}] 0 0 " + outOfBounds + outOfBounds
+	outOfBounds := "[{string(rune(quantity))[1]: index out of bounds [1] with length 1 3 0}] 0 0 "
+	want := "[{integer divide by zero 2 0}] 0 0 [{integer divide by zero 2 0}] 0 0 " + outOfBounds + outOfBounds
 	rig.Until(t, "every pass is counted", func() bool {
 		got := ""
 		for _, b := range rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints {
