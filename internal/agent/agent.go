@@ -116,6 +116,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return a.hits.unread.Run(working) })
 	tasks.Go(func() error { return a.governor.Sense(working) })
 	tasks.Go(func() error { return a.governor.Run(working) })
+	tasks.Go(func() error { return a.keepToRation(working) })
 	tasks.Go(a.hits.watchRings)
 	tasks.Go(func() error { return a.peers.FindSilent(working, a.unanswered) })
 	tasks.Go(func() error { return a.gate.Run(working) })
@@ -159,7 +160,7 @@ func (a *agent) open() (err error) {
 	a.outbox.GiveTo(*a.orders.Get())
 	a.session, err = session.Open(session.Config{
 		Ctx: a.ctx, Home: a.config.Home, Join: a.config.Join, Name: a.config.Name, Listen: a.config.Listen, Advertise: a.config.Advertise,
-		DB: a.db, Uplink: &a.uplink, Outbox: a.outbox, Orders: a.orders, Host: sessionHost{a}, Ration: a.ration,
+		DB: a.db, Uplink: &a.uplink, Outbox: a.outbox, Orders: a.orders, Host: sessionHost{a},
 	})
 	if err != nil {
 		return err

@@ -91,20 +91,6 @@ func (a *hitService) capture(p *visit) {
 	}
 }
 
-// admit returns how long a pass's breakpoint should stay away, or 0 if the pass may be read.
-func (a *hitService) admit(p *visit) (wait time.Duration) {
-	if p.mayBeRationed {
-		return a.governor.AdmitRationed(p.account())
-	}
-	return a.governor.Admit(p.account())
-}
-
-// ration takes the host's part of the fleet's budget for reading.
-func (a *host) ration(paces hostapi.Paces) {
-	a.governor.Ration(paces)
-	a.outbox.Ration(paces)
-}
-
 // longestDelay bounds how long a pass that is about to be copied delays its request. A thread that has left waited
 // one park limit at most, so what a late agent reads afterwards costs the request nothing more, unless its reply is delayed.
 func (p *visit) longestDelay() time.Duration {

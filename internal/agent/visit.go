@@ -64,6 +64,9 @@ func (v *visit) begin(plan *hostapi.Plan) {
 		v.test = ""
 		v.mayBeRationed = !v.intent.Selects() && !v.intent.Counts() && !v.intent.Stops() && !v.intent.Keeps()
 	}
+	if v.mayBeRationed {
+		v.hits.governor.Demand(v.account())
+	}
 	if plan != nil && v.Member.Local != nil {
 		place := v.Member.Local.ToFile(v.PC)
 		v.test, v.needs = plan.Tests[place], plan.Needs[place]

@@ -102,6 +102,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.Linger.Handle(mux, limit, host, c.roster.Linger)
 	hostapi.Leave.Handle(mux, limit, host, c.roster.Leave)
 	hostapi.Report.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.Report)
+	hostapi.Ration.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.Ration)
 	hostapi.Count.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.Count)
 	hostapi.CatchUp.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.CatchUp)
 	hostapi.PastCount.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.PastCount)

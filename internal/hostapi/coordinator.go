@@ -27,8 +27,12 @@ var (
 	// AwaitCommit returns a lone coordinator's latest commit, once that is another than the given one.
 	AwaitCommit = rpc.NewMethod[Commit, Commit]("host/commit")
 	Leave       = rpc.NewMethod[api.None, api.None]("host/leave")
-	// Report returns once its hits are on the coordinator's disk.
-	Report = rpc.NewMethod[ReportRequest, ReportReply]("host/report")
+	// Report returns once its hits are on the coordinator's disk, with the answer to
+	// them. That is nil if it had none, or if that disk has refused them.
+	Report = rpc.NewMethod[ReportRequest, *hitlog.Message]("host/report")
+	// Ration counts a host's hits since its last call, and returns the paces of the fleet's budget for reading.
+	// It waits for no disk, since the paces matter most when reports are behind.
+	Ration = rpc.NewMethod[[]Demand, Paces]("host/ration")
 	// Keep stores hits that the agent's own disk has refused.
 	Keep = rpc.NewMethod[KeepRequest, api.None]("host/keep")
 	// Unclaim ends a pause that the host began for a pass which will not stay to be shown.
@@ -112,14 +116,12 @@ type Arming struct {
 // Paces has, for each breakpoint that is rationed, the mean time between two reads of its hits on one host.
 type Paces map[int]time.Duration
 
-// RationedGather is the longest that a host lets a rationed breakpoint's hits wait for others, so that they share a report.
-const RationedGather = time.Second
-
-// A ReportReply answers a ReportRequest.
-type ReportReply struct {
-	// Hits is nil if the request had none, or if the coordinator's disk has refused them.
-	Hits  *hitlog.Message `json:"hits,omitempty"`
-	Paces Paces           `json:"paces,omitempty"`
+// A Demand is some hits of a capture or a logpoint that may be rationed, whether or not they were read.
+type Demand struct {
+	Breakpoint int    `json:"breakpoint"`
+	Owner      string `json:"owner"`
+	Logs       bool   `json:"logs,omitempty"`
+	Hits       int    `json:"hits"`
 }
 
 // ReportRequest carries whatever changed on a host.

@@ -63,10 +63,11 @@ type Meter interface {
 
 // A Governor is safe for concurrent use. It calls nothing but its meter while it is locked.
 type Governor struct {
-	idle  idleGauge
-	meter Meter
-	fleet Fleet
-	flood flood
+	idle     idleGauge
+	meter    Meter
+	fleet    Fleet
+	flood    flood
+	demanded chan struct{} // see Demand
 
 	mu       sync.Mutex
 	brake    brake.Machine
@@ -112,7 +113,7 @@ type account struct {
 // New returns a host's governor.
 func New(meter Meter, fleet Fleet) *Governor {
 	g := &Governor{meter: meter, fleet: fleet, charged: meter.CPU(), meanCost: longestWork, accounts: map[Key]*account{}}
-	g.flood.wake, g.flood.read = make(chan struct{}, 1), make(chan struct{}, 1)
+	g.flood.wake, g.flood.read, g.demanded = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	g.brake.Sensed(meter.Now().Add(-time.Hour), meter.Sense(0), 1) // for its limit; the first reading has no use, and must not count as room
 	return g
 }

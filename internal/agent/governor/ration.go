@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 
@@ -16,6 +17,52 @@ const listingCost = 25 * time.Microsecond
 type ration struct {
 	pace     time.Duration // 0 if the breakpoint is not rationed
 	nextRead time.Time
+	demand   int // hits of which the coordinator has not been told
+}
+
+// Demand counts a hit that may be rationed.
+func (g *Governor) Demand(breakpoint Key) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if a := g.accounts[breakpoint]; a != nil {
+		a.demand++
+		nudge(g.demanded)
+	}
+}
+
+// AwaitDemand waits for a call of Demand. It reports false if ctx ends first.
+func (g *Governor) AwaitDemand(ctx context.Context) bool {
+	select {
+	case <-g.demanded:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// TakeDemands returns the hits since the last call.
+func (g *Governor) TakeDemands() (demands []hostapi.Demand) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for key, a := range g.accounts {
+		if a.demand > 0 {
+			demands = append(demands, hostapi.Demand{Breakpoint: key.Breakpoint, Owner: key.Owner, Logs: key.Logs, Hits: a.demand})
+			a.demand = 0
+		}
+	}
+	return demands
+}
+
+// HasNewDemand reports whether a breakpoint with no pace has had hits, while others are rationed.
+func (g *Governor) HasNewDemand() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, a := range g.accounts {
+		if a.demand > 0 && a.pace == 0 {
+			return len(g.paces) > 0
+		}
+	}
+	return false
 }
 
 // Ration takes the coordinator's latest paces, which it does not change.

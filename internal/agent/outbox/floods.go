@@ -16,8 +16,8 @@ const (
 	gatherTime = 250 * time.Millisecond
 	// gatherHits ends the wait sooner, long before a ring could fill.
 	gatherHits = 1024
-	// rationedGatherHits is gatherHits for those of rationed breakpoints, which are spread over several rings.
-	rationedGatherHits = 4096
+	// These are for the hits of breakpoints that are seldom read, which are spread over several rings.
+	rationedGatherTime, rationedGatherHits = time.Second, 4096
 	// floodMemory is how long a breakpoint counts as past its budget after a hit that was not read.
 	floodMemory = time.Second
 )
@@ -27,7 +27,7 @@ func (o *Outbox) Ration(paces hostapi.Paces) { o.locked(func() { o.paces = paces
 
 // isSeldomRead is IsSeldomRead for a caller that has the lock.
 func (o *Outbox) isSeldomRead(breakpoint int) bool {
-	return o.paces[breakpoint] >= hostapi.RationedGather
+	return o.paces[breakpoint] >= rationedGatherTime
 }
 
 // IsSeldomRead reports whether a breakpoint has so slow a pace that nobody waits for one of its hits.
@@ -84,7 +84,7 @@ func (o *Outbox) rationedStacksLast(records []hostapi.HitRecord) []hostapi.HitRe
 
 // gather waits for more hits, while none in the queue is urgent.
 func (o *Outbox) gather(ctx context.Context) {
-	for range hostapi.RationedGather / gatherTime {
+	for range rationedGatherTime / gatherTime {
 		if !o.awaitUrgent(ctx) {
 			break
 		}

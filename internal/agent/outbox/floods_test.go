@@ -56,7 +56,7 @@ func TestRationedHitsWaitLongerButHoldUpNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rationed, flooding, quiet = 1, 2, 3
 		o := open(t)
-		o.Ration(hostapi.Paces{rationed: hostapi.RationedGather})
+		o.Ration(hostapi.Paces{rationed: rationedGatherTime})
 		go func() { _ = o.Write(t.Context(), nil, nil) }()
 		added := 0
 		timeToSave := func(breakpoints ...int) time.Duration {
@@ -74,7 +74,7 @@ func TestRationedHitsWaitLongerButHoldUpNoOthers(t *testing.T) {
 		}
 		timeToSave(flooding)
 		got := []time.Duration{timeToSave(rationed, flooding), timeToSave(rationed, quiet), timeToSave(rationed)}
-		if want := []time.Duration{gatherTime, 0, hostapi.RationedGather}; !slices.Equal(got, want) {
+		if want := []time.Duration{gatherTime, 0, rationedGatherTime}; !slices.Equal(got, want) {
 			t.Errorf("they waited %v, want %v", got, want)
 		}
 	})
@@ -82,7 +82,7 @@ func TestRationedHitsWaitLongerButHoldUpNoOthers(t *testing.T) {
 
 func TestOnlyRationedCapturesMoveInAWrite(t *testing.T) {
 	o := open(t)
-	o.Ration(hostapi.Paces{1: hostapi.RationedGather})
+	o.Ration(hostapi.Paces{1: rationedGatherTime})
 	hit := func(id string, breakpoint int, stack []byte) hostapi.HitRecord {
 		return hostapi.HitRecord{Hit: api.Hit{ID: id, Breakpoint: breakpoint, Kind: api.HitCapture}, Stack: stack}
 	}

@@ -22,7 +22,6 @@ type reporter struct {
 	outbox    *outbox.Outbox
 	fleet     string
 	inventory func() hostapi.Inventory
-	ration    func(hostapi.Paces)
 
 	serial  uint64          // of the last inventory sent
 	problem string          // the last that was sent
@@ -69,12 +68,10 @@ func (r *reporter) report(ctx context.Context) (err error) {
 		request.Inventory = new(r.inventory())
 		r.serial = request.Inventory.Serial
 	}
-	answer, err := hostapi.Report.Call(ctx, r.client, request)
+	reply, err := hostapi.Report.Call(ctx, r.client, request)
 	if err != nil {
 		return err
 	}
-	r.ration(answer.Paces)
-	reply := answer.Hits
 	if request.Hits != nil && reply != nil {
 		r.outbox.Compared(request.Hits.Have, reply.Have)
 	}

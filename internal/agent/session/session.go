@@ -48,8 +48,6 @@ type Config struct {
 	Outbox *outbox.Outbox
 	Orders *orders.Copy
 	Host   Host
-	// Ration takes the paces that come with the answer to each report.
-	Ration func(hostapi.Paces)
 }
 
 // A Host is the rest of the agent.
@@ -153,7 +151,7 @@ func (s *Session) attend(client *rpc.Client) error {
 		_, err := hostapi.Linger.Call(ctx, client, api.None{})
 		end(cmp.Or(err, errors.New("the coordinator ended the session")))
 	}()
-	reporter := reporter{client: client, uplink: s.config.Uplink, outbox: s.config.Outbox, fleet: s.config.Orders.Get().Fleet, inventory: s.config.Host.Inventory, ration: s.config.Ration}
+	reporter := reporter{client: client, uplink: s.config.Uplink, outbox: s.config.Outbox, fleet: s.config.Orders.Get().Fleet, inventory: s.config.Host.Inventory}
 	end(reporter.run(ctx))
 	return context.Cause(ctx)
 }

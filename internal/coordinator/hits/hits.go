@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
@@ -94,7 +93,6 @@ func (s *Store) Exchange(host string, message hitlog.Message) (hitlog.Message, e
 			s.refused.Store(source{host: host}, err)
 			return hitlog.Message{}, err
 		}
-		s.ration.note(host, added, time.Now())
 		for record, hits := range added.Alike() {
 			s.announceAlike(record, hits)
 		}

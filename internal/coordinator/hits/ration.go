@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -27,15 +25,16 @@ const (
 	// hostMemory is how long a host counts as having a breakpoint's hits.
 	hostMemory = 10 * time.Second
 	// rationPeriod is how often the budget is shared out again.
-	rationPeriod = 100 * time.Millisecond
+	rationPeriod = 20 * time.Millisecond
 )
 
 // A ration shares out the fleet's budget. It is safe for concurrent use, and its zero value is ready.
 type ration struct {
-	mu       sync.Mutex
-	demands  map[int]*demand // by breakpoint
-	paces    hostapi.Paces   // never changed in place
-	sharedAt time.Time
+	mu        sync.Mutex
+	demands   map[int]*demand // by breakpoint
+	paces     hostapi.Paces   // never changed in place
+	sharedAt  time.Time
+	busyUsers int // who had parts then
 }
 
 // A demand is how one breakpoint has been hit lately.
@@ -51,35 +50,32 @@ type demand struct {
 // A debt is the time at which an allowance is whole again.
 type debt struct{ paidAt time.Time }
 
-// add lets the debt pass its credit by a little, so that it stays overdrawn between a host's reports.
+// add lets the debt pass its credit by a little, so that it stays overdrawn through a record's pause.
 func (d *debt) add(cost, credit time.Duration, now time.Time) {
 	owed := max(0, d.paidAt.Sub(now)) + cost
-	d.paidAt = now.Add(min(owed, credit+2*hostapi.RationedGather))
+	d.paidAt = now.Add(min(owed, credit+2*time.Second))
 }
 
 func (d *debt) exceeds(credit time.Duration, now time.Time) bool { return d.paidAt.Sub(now) > credit }
 
 // note counts a host's new hits.
-func (r *ration) note(host string, added hitlog.Added, now time.Time) {
+func (r *ration) note(host string, news []hostapi.Demand, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.demands == nil {
 		r.demands = map[int]*demand{}
 	}
-	for record, hits := range added.Alike() {
-		if record.Kind != api.HitCapture && record.Kind != api.HitLog {
-			continue
-		}
-		d := r.demands[record.Breakpoint]
+	for _, more := range news {
+		d := r.demands[more.Breakpoint]
 		if d == nil {
-			d = &demand{parts: 1, hosts: map[string]time.Time{}}
-			r.demands[record.Breakpoint] = d
+			d = &demand{parts: 1 + r.busyUsers, hosts: map[string]time.Time{}}
+			r.demands[more.Breakpoint] = d
 		}
-		d.owner, d.cost, d.hosts[host] = record.Owner, time.Second, now
-		if record.Kind == api.HitLog {
+		d.owner, d.cost, d.hosts[host] = more.Owner, time.Second, now
+		if more.Logs {
 			d.cost /= logsPerCapture
 		}
-		cost := time.Duration(hits) * d.cost
+		cost := time.Duration(more.Hits) * d.cost
 		d.quiet.add(cost/quietPerSecond, quietBurst, now)
 		d.part.add(cost*time.Duration(d.parts)/readsPerSecond, partBurst, now)
 	}
@@ -96,7 +92,7 @@ func (r *ration) share(now time.Time) hostapi.Paces {
 	busy, busyHosts, busyOfUser := map[int]*demand{}, map[string]bool{}, map[string]int{}
 	for breakpoint, d := range r.demands {
 		maps.DeleteFunc(d.hosts, func(_ string, at time.Time) bool { return now.Sub(at) > hostMemory })
-		d.parts = 1
+		d.parts = 1 + r.busyUsers // what it would get
 		if len(d.hosts) == 0 {
 			delete(r.demands, breakpoint)
 		} else if d.quiet.exceeds(quietBurst, now) {
@@ -108,9 +104,10 @@ func (r *ration) share(now time.Time) hostapi.Paces {
 		}
 	}
 	if len(busyHosts) <= fewHosts && len(busyOfUser) <= fewUsers {
+		r.busyUsers = 0
 		return nil
 	}
-	r.paces = hostapi.Paces{}
+	r.paces, r.busyUsers = hostapi.Paces{}, len(busyOfUser)
 	for breakpoint, d := range busy {
 		d.parts = len(busyOfUser) * busyOfUser[d.owner]
 		if d.part.exceeds(partBurst, now) {
@@ -120,5 +117,8 @@ func (r *ration) share(now time.Time) hostapi.Paces {
 	return r.paces
 }
 
-// Paces says how often each host may read the fleet's busy breakpoints.
-func (s *Store) Paces() hostapi.Paces { return s.ration.share(time.Now()) }
+// Ration counts a host's new hits, and says how often each host may read those of the fleet's busy breakpoints.
+func (s *Store) Ration(host string, news []hostapi.Demand) hostapi.Paces {
+	s.ration.note(host, news, time.Now())
+	return s.ration.share(time.Now())
+}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -23,9 +22,8 @@ func report(r *ration, from, seconds int64, watchers ...watcher) (paces hostapi.
 	for second := from; second < from+seconds; second++ {
 		now := time.Unix(1e9+second, 0)
 		for i, w := range watchers {
-			for hit := range w.hosts * w.hits {
-				record := hitlog.Record{Hit: api.Hit{Breakpoint: 1 + i, Owner: w.owner, Kind: w.kind}}
-				r.note(fmt.Sprint("h", hit%w.hosts), hitlog.Added{{Record: record}}, now)
+			for host := range w.hosts {
+				r.note(fmt.Sprint("h", host), []hostapi.Demand{{Breakpoint: 1 + i, Owner: w.owner, Logs: w.kind == api.HitLog, Hits: w.hits}}, now)
 			}
 		}
 		paces = r.share(now)

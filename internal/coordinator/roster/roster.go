@@ -20,6 +20,7 @@ import (
 	"lull.example/lull/internal/coordinator/inquest"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/replica"
+	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/ticket"
@@ -230,24 +231,32 @@ func (r *Roster) Forget(ctx context.Context, request api.NameRequest) (api.None,
 }
 
 // Report answers hostapi.Report.
-func (r *Roster) Report(ctx context.Context, request hostapi.ReportRequest) (reply hostapi.ReportReply, err error) {
+func (r *Roster) Report(ctx context.Context, request hostapi.ReportRequest) (reply *hitlog.Message, err error) {
 	link, err := r.calling(ctx)
 	if err != nil {
-		return reply, err
+		return nil, err
 	}
 	if link.SetDisk(request.Disk); request.Inventory != nil {
 		r.config.Hosts.Report(link, *request.Inventory)
 	}
 	if request.Hits != nil {
 		if answer, err := r.config.Hits.Exchange(link.Name, *request.Hits); err == nil { // a full disk must not end the session
-			reply.Hits = &answer
+			reply = &answer
 		}
 	}
-	if request.NoHits || reply.Hits != nil && reply.Hits.Have.Covers(request.Hits.Have) {
+	if request.NoHits || reply != nil && reply.Have.Covers(request.Hits.Have) {
 		r.config.Hosts.CaughtUp(link)
 	}
-	reply.Paces = r.config.Hits.Paces()
 	return reply, nil
+}
+
+// Ration answers hostapi.Ration.
+func (r *Roster) Ration(ctx context.Context, demands []hostapi.Demand) (hostapi.Paces, error) {
+	link, err := r.calling(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.config.Hits.Ration(link.Name, demands), nil
 }
 
 // Keep answers hostapi.Keep.
