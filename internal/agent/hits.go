@@ -104,5 +104,7 @@ func (a *hitService) flushHits(ctx context.Context, match func(breakpoint int) b
 	a.listRuns(true)
 	a.outbox.AwaitExpected(ctx, match)
 	a.counts.AwaitJudged(ctx, match)
-	a.uplink.AwaitReported(ctx, 0, a.outbox.Newest())
+	if !a.outbox.SendsOnlyOthers(match) {
+		a.uplink.AwaitReported(ctx, 0, a.outbox.Newest())
+	}
 }

@@ -4,6 +4,7 @@ package outbox
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -55,6 +56,8 @@ type Outbox struct {
 	lastUnread     map[int]time.Time // by breakpoint; see mayGather
 	lastWrite      hitlog.Stamp      // of this run
 	delivered      uint64            // how many of this run's writes the coordinator has
+	unsent         map[int]uint64    // by breakpoint, its last write of this run, until the coordinator has that
+	sentEarlier    bool              // the coordinator has all that earlier runs wrote
 	version        uint64            // rises whenever the coordinator's log and this one may have come to differ
 	fleet          string            // whose hits the log is to have
 }
@@ -74,7 +77,7 @@ type queuedHit struct {
 
 func Open(db *store.DB, lost *losses.Table) (o *Outbox, err error) {
 	o = &Outbox{db: db, losses: lost, log: hitlog.Log{Limits: KeptHits, Run: hitlog.NewRun()}, expected: map[int]int{}, standingIn: map[string]bool{}, version: 1}
-	o.lastUnread = map[int]time.Time{}
+	o.lastUnread, o.unsent = map[int]time.Time{}, map[int]uint64{}
 	o.fleet, err = logNames.Load(db, "fleet")
 	o.noteBacklog()
 	return o, errors.Join(err, o.queueStandIns())
@@ -236,6 +239,7 @@ func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
 		also(tx)
 		return added
 	})
+	o.noteUnsent(hits) // since a better reading is not among those that were added
 	if err != nil || len(passes) == 0 {
 		return err
 	}
@@ -257,6 +261,7 @@ func (o *Outbox) addHits(change func(*store.Tx) []hostapi.HitRecord) error {
 	})
 	if err == nil {
 		o.locked(func() { o.lastWrite = write.Last })
+		o.noteUnsent(added)
 	}
 	if err == nil && o.Watcher != nil {
 		o.Watcher.Written(write, added)
@@ -267,10 +272,40 @@ func (o *Outbox) addHits(change func(*store.Tx) []hostapi.HitRecord) error {
 // Compared takes what this log and the coordinator's had in one exchange.
 func (o *Outbox) Compared(here, there hitlog.Versions) {
 	o.losses.SettleUnsent(here, there)
-	o.locked(func() { o.delivered = there[o.lastWrite.Run] })
+	o.locked(func() {
+		o.delivered = there[o.lastWrite.Run]
+		maps.DeleteFunc(o.unsent, func(_ int, write uint64) bool { return write <= o.delivered })
+		earlier := maps.Clone(here)
+		delete(earlier, o.lastWrite.Run)
+		o.sentEarlier = there.Covers(earlier)
+	})
 	if o.Watcher != nil {
 		o.Watcher.Delivered(there)
 	}
+}
+
+func (o *Outbox) noteUnsent(hits []hostapi.HitRecord) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for i := range hits {
+		o.unsent[hits[i].Breakpoint] = o.lastWrite.Number
+	}
+}
+
+// SendsOnlyOthers reports whether some breakpoints need not wait for a rationed flood, since the coordinator has all their stored hits.
+func (o *Outbox) SendsOnlyOthers(match func(breakpoint int) bool) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.paces) > 0 && o.sentEarlier && !hasKey(o.unsent, match)
+}
+
+func hasKey[V any](byBreakpoint map[int]V, match func(breakpoint int) bool) bool {
+	for breakpoint := range byBreakpoint {
+		if match(breakpoint) {
+			return true
+		}
+	}
+	return false
 }
 
 // Undelivered returns about how many hits are on their way to the coordinator.
@@ -299,17 +334,15 @@ func (o *Outbox) Touch() {
 
 // AwaitExpected waits until the expected hits of some breakpoints are on a disk.
 func (o *Outbox) AwaitExpected(ctx context.Context, match func(breakpoint int) bool) {
+	areStored := func() (are bool) {
+		o.locked(func() { are = !hasKey(o.expected, match) })
+		return are
+	}
+	if areStored() { // so that other breakpoints' hits go on gathering
+		return
+	}
 	defer o.hurry()()
-	_ = o.Changed.Until(ctx, func() bool {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		for breakpoint := range o.expected {
-			if match(breakpoint) {
-				return false
-			}
-		}
-		return true
-	})
+	_ = o.Changed.Until(ctx, areStored)
 }
 
 func (o *Outbox) owner() (fleet string) {
