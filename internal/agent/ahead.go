@@ -75,9 +75,12 @@ func (a *hitService) isPlainCapture(hit trap.Hit) bool {
 // sendAheadOfFlood sends a capture or a snapshot's hit straight to the coordinator, if it would otherwise wait behind many hits.
 // A logpoint's hits keep their order, and a counted capture is stored with its number.
 func (a *hitService) sendAheadOfFlood(record hostapi.HitRecord) {
+	if record.Kind == api.HitSnapshot && !record.AwaitsVerdict() && (a.outbox.IsRationed() || a.outbox.Undelivered() >= floodHits) {
+		// It is small, and snapshots have limits of their own. If this fails, it comes in its turn.
+		go func() { _ = a.ahead.send([]hostapi.HitRecord{record}) }()
+	}
 	isCapture := record.Kind == api.HitCapture && record.Stack != nil && record.HitCondition == "" && record.Judgement == hitlog.Judgement{}
-	isSnapshot := record.Kind == api.HitSnapshot && !record.AwaitsVerdict()
-	if !isCapture && !isSnapshot || a.outbox.IsSeldomRead(record.Breakpoint) {
+	if !isCapture || a.outbox.IsSeldomRead(record.Breakpoint) {
 		return
 	}
 	if a.ahead.underWay.Load() < mostAhead && a.ahead.allows(record.Breakpoint, a.outbox.Undelivered() >= floodHits) {

@@ -25,6 +25,12 @@ const (
 // Ration takes the coordinator's latest paces, which it does not change.
 func (o *Outbox) Ration(paces hostapi.Paces) { o.locked(func() { o.paces = paces }) }
 
+// IsRationed reports whether some breakpoint of the fleet has a pace.
+func (o *Outbox) IsRationed() (is bool) {
+	o.locked(func() { is = len(o.paces) > 0 })
+	return is
+}
+
 // isSeldomRead is IsSeldomRead for a caller that has the lock.
 func (o *Outbox) isSeldomRead(breakpoint int) bool {
 	return o.paces[breakpoint] >= rationedGatherTime

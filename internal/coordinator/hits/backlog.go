@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hitlog"
 )
 
@@ -40,8 +41,11 @@ func (s *Store) awaitRoom(message hitlog.Message) (done func()) {
 	return s.room.enter(weight)
 }
 
-// KeepInTurn is Keep for the hits that a host sends outside its log.
+// KeepInTurn is Keep for the hits that a host sends outside its log. A snapshot's hit is small and its user waits for it, so it needs no turn.
 func (s *Store) KeepInTurn(host string, records []hitlog.Record) error {
+	if len(records) == 1 && records[0].Kind == api.HitSnapshot {
+		return s.Keep(host, records...)
+	}
 	var weight int64
 	for _, record := range records {
 		weight += weightOf(record)

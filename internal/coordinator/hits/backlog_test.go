@@ -56,3 +56,15 @@ func TestCapturesThatAreSentAheadPassABacklogInTurn(t *testing.T) {
 		t.Errorf("%d hits came in %d commits", s.Added(), commits.Load())
 	}
 }
+
+func TestASnapshotsHitWaitsForNoTurn(t *testing.T) {
+	file := must.Get(store.Open(filepath.Join(t.TempDir(), "db"), store.Migration{}))
+	defer file.Close()
+	s := New(file, nil)
+	defer s.room.enter(queuedHits)()
+	defer s.unloggedRoom.enter(queuedUnlogged)()
+	must.Succeed(t, s.KeepInTurn("h", []hitlog.Record{{Hit: api.Hit{ID: "1", Kind: api.HitSnapshot}}}))
+	if s.Added() != 1 {
+		t.Error("it is not listed")
+	}
+}
