@@ -100,6 +100,7 @@ func (o options) run(ctx context.Context, fleet *stage.Stage) error {
 	}
 	verdict, err := fleet.Judge(ctx, r.began, r.ended)
 	if err != nil {
+		r.print(os.Stdout, nil)
 		return err
 	}
 	r.print(os.Stdout, &verdict)

@@ -13,7 +13,7 @@ import (
 	"lull.example/lull/internal/fleettest"
 )
 
-// print has no verdict for a fleet on other machines.
+// print has no verdict for a fleet on other machines, or for a run that was interrupted.
 func (r *result) print(out io.Writer, verdict *fleettest.Verdict) {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer w.Flush()

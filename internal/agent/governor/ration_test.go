@@ -77,3 +77,21 @@ func TestARationedHostBrakesOnlyIfItStaysExhausted(t *testing.T) {
 		t.Error("the brake does not last for just as long as the load may")
 	}
 }
+
+func TestEachHitIsDemandedOnce(t *testing.T) {
+	h, key := rationedHost(time.Second)
+	h.Demand(key)
+	h.Demand(key)
+	if !h.AwaitDemand(t.Context()) || h.HasNewDemand() {
+		t.Error("a rationed breakpoint's hits are no demand, or a new one")
+	}
+	if first, second := h.TakeDemands(), h.TakeDemands(); len(first) != 1 || first[0].Hits != 2 || len(second) != 0 {
+		t.Errorf("the demands are %v, and then %v", first, second)
+	}
+	fresh := Key{Breakpoint: 3}
+	h.Passed(fresh, Seat{}, 0)
+	h.Demand(fresh)
+	if !h.HasNewDemand() {
+		t.Error("a new breakpoint's hit waits for the next period")
+	}
+}
