@@ -128,7 +128,7 @@ func (c *change) dropOldest(index uint64, owner string, most int) int {
 }
 
 // dropUnread drops an owner's unread hits from the oldest entry that has any, and returns how many hits it dropped.
-// A bundle is rewritten each time, so the other owners who have nearly as many hits lose theirs in it too, even past what is needed.
+// A bundle is rewritten each time, so the owner's peers lose theirs in it too, even past what is needed.
 func (c *change) dropUnread(largest *usage, needed int) int {
 	c.touched[largest.Owner] = true
 	s := c.oldestUnread(largest)
@@ -141,13 +141,7 @@ func (c *change) dropUnread(largest *usage, needed int) int {
 		largest.Thinned = s.last - 1
 		return 1
 	}
-	goes, isShared := make([]bool, len(s.Bundle.Shapes)), false
-	for i := range goes {
-		shape := &s.Bundle.Shapes[i]
-		used := c.usages[shape.Owner]
-		goes[i] = shape.isUnread() && used != nil && used.isFlooded() && used.Hits >= largest.Hits-largest.Hits/8 && c.isNearlyOldest(used, s.last)
-		isShared = isShared || goes[i] && used != largest
-	}
+	goes, isShared := c.withPeers(s, largest)
 	return c.dropMembers(s, func(m member) bool {
 		needed -= count(goes[m.shape])
 		return goes[m.shape] && (needed >= 0 || isShared)
@@ -168,16 +162,29 @@ func (c *change) oldestUnread(used *usage) *span {
 	return nil
 }
 
-// isNearlyOldest reports whether an entry is among an owner's first few that may have unread hits.
-func (c *change) isNearlyOldest(used *usage, index uint64) bool {
-	const few = 4
-	before := 0
-	for other := range postings.After(c.tx, ownerTerm(used.Owner), used.Thinned) {
-		if before++; other >= index || before == few {
-			return other == index
+// withPeers picks the shapes of an owner's unread hits in a bundle, and those of her peers. It reports whether there are any peers.
+// A peer watches the same line, has at least half as many unread hits in the bundle, and at least half as many hits in the log.
+func (c *change) withPeers(s *span, largest *usage) (picked []bool, hasPeers bool) {
+	type line struct {
+		process, file string
+		number        int
+	}
+	isWatched, unread := map[line]bool{}, map[string]int{}
+	for shape, hits := range s.Bundle.countShapes(s.members) {
+		unread[shape.Owner] += hits * count(shape.isUnread())
+		if shape.Owner == largest.Owner {
+			isWatched[line{shape.ID, shape.File, shape.Line}] = true
 		}
 	}
-	return false
+	picked = make([]bool, len(s.Bundle.Shapes))
+	for i := range picked {
+		shape := &s.Bundle.Shapes[i]
+		used := c.usages[shape.Owner]
+		isAsLarge := used != nil && 2*used.Hits >= largest.Hits && 2*unread[shape.Owner] >= unread[largest.Owner]
+		picked[i] = isAsLarge && shape.isUnread() && isWatched[line{shape.ID, shape.File, shape.Line}]
+		hasPeers = hasPeers || picked[i] && used != largest
+	}
+	return picked, hasPeers
 }
 
 // drop removes a hit. The versions still count its writes, so no other copy sends it again.

@@ -2,6 +2,7 @@ package hits
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"testing"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"lull.example/lull/internal/hitlog"
 )
 
-// BenchmarkCrowd gives the writer's time for each unread hit of 99 users' breakpoints, which are on nine lines of 55 hosts.
+// BenchmarkCrowd gives the writer's time for each hit of 99 users' breakpoints, which are on nine lines of 55 hosts.
 // Each change is rehearsed first, as with three coordinators. The log is full after about 500 messages, so give -benchtime 1000x.
 func BenchmarkCrowd(b *testing.B) {
 	const hosts, linesOfHost, usersOfLine, scans = 55, 3, 11, 25
@@ -20,6 +21,7 @@ func BenchmarkCrowd(b *testing.B) {
 	file := must.Get(store.Open(filepath.Join(b.TempDir(), "db"), store.Migration{}))
 	defer file.Close()
 	s := New(file.Through(func(change func(*store.Tx)) error { return file.Update(must.Get(file.Rehearse(change)).Apply) }), nil)
+	random := rand.New(rand.NewPCG(1, 2))
 	numbers, written := map[int]int{}, map[int]uint64{}
 	for message := 0; b.Loop(); message++ {
 		b.StopTimer()
@@ -35,7 +37,12 @@ func BenchmarkCrowd(b *testing.B) {
 					ID: fmt.Sprintf("%012x-%d", process, numbers[process]), Breakpoint: 1 + user, Owner: fmt.Sprint("user", user), Kind: api.HitCapture,
 					Process: fmt.Sprint("quotes-", process), Group: "quotes", Host: fmt.Sprint("h", host), Time: time.Now().UTC(),
 					File: "shop.example/shop/quotes/quote.go", Line: line, Function: "shop.example/shop/quotes.(*Service).quote",
-				}}.WithUnread("hits came too fast for the CPU and the delay that can be spared"))
+				}})
+				if last := &records[len(records)-1]; random.IntN(100_000) < user || message < hosts && random.IntN(400) < user { // more at first, and no two users have as many
+					last.Kind, last.Message = api.HitLog, last.ID
+				} else {
+					*last = last.WithUnread("hits came too fast for the CPU and the delay that can be spared")
+				}
 			}
 		}
 		agent := store.Memory{}.Tx()
