@@ -1,9 +1,7 @@
 package outbox
 
 import (
-	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -54,47 +52,47 @@ func TestOnlyAFloodsHitsWaitForOthers(t *testing.T) {
 	})
 }
 
-func TestRationedHitsWaitLongerButHoldUpNoOthers(t *testing.T) {
+func TestRationedHitsGatherApart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const rationed, flooding, quiet = 1, 2, 3
+		const rationed, quiet = 1, 2
 		o := open(t)
 		o.Ration(hostapi.Paces{rationed: rationedGatherTime})
 		go func() { _ = o.Write(t.Context(), nil, nil) }()
-		added := 0
-		timeToSave := func(breakpoints ...int) time.Duration {
-			began := time.Now()
-			var saving sync.WaitGroup
-			for _, breakpoint := range breakpoints {
-				added++
-				record := hostapi.HitRecord{Hit: api.Hit{ID: strconv.Itoa(added), Breakpoint: breakpoint, Kind: api.HitCapture}, Skipped: breakpoint != quiet}
-				saving.Add(1)
-				o.Expect(breakpoint)
-				o.Add(record, saving.Done)
-			}
-			saving.Wait()
-			return time.Since(began)
+		saved := make(chan string, 10)
+		add := func(id string, breakpoint int, stack ...byte) {
+			o.Expect(breakpoint)
+			o.Add(hostapi.HitRecord{Hit: api.Hit{ID: id, Breakpoint: breakpoint, Kind: api.HitCapture}, Stack: stack}, func() { saved <- id })
 		}
-		timeToSave(flooding)
-		got := []time.Duration{timeToSave(rationed, flooding), timeToSave(rationed, quiet), timeToSave(rationed)}
-		if want := []time.Duration{gatherTime, 0, rationedGatherTime}; !slices.Equal(got, want) {
-			t.Errorf("they waited %v, want %v", got, want)
+		expect := func(when, want string) {
+			t.Helper()
+			synctest.Wait()
+			got := ""
+			for len(saved) > 0 {
+				got += <-saved
+			}
+			if got != want {
+				t.Fatalf("%s, %q were saved, want %q", when, got, want)
+			}
+		}
+		add("a", rationed, 1)
+		add("b", rationed)
+		add("c", quiet)
+		o.AwaitExpected(t.Context(), func(int) bool { return false })
+		expect("at once", "c")
+		time.Sleep(rationedGatherTime)
+		expect("after a while", "ba")
+		add("d", rationed)
+		began := time.Now()
+		o.AwaitExpected(t.Context(), func(int) bool { return true })
+		expect("as their breakpoint ends", "d")
+		add("e", rationed)
+		o.Ration(nil)
+		add("f", rationed)
+		expect("as their ration ends", "ef")
+		if time.Since(began) > 0 {
+			t.Error("a flush waited for more hits")
 		}
 	})
-}
-
-func TestOnlyRationedCapturesMoveInAWrite(t *testing.T) {
-	o := open(t)
-	o.Ration(hostapi.Paces{1: rationedGatherTime})
-	hit := func(id string, breakpoint int, stack []byte) hostapi.HitRecord {
-		return hostapi.HitRecord{Hit: api.Hit{ID: id, Breakpoint: breakpoint, Kind: api.HitCapture}, Stack: stack}
-	}
-	order := ""
-	for _, record := range o.rationedStacksLast([]hostapi.HitRecord{hit("a", 1, []byte{1}), hit("b", 2, []byte{1}), hit("c", 1, []byte{1}), hit("d", 1, nil)}) {
-		order += record.ID
-	}
-	if order != "bdac" {
-		t.Errorf("the order is %s", order)
-	}
 }
 
 func TestABreakpointWaitsForAFloodOnlyIfItHasHitsInIt(t *testing.T) {

@@ -50,8 +50,7 @@ type Outbox struct {
 	expected       map[int]int     // hits that are on their way to a disk, by breakpoint
 	added, written uint64          // hits that have joined the queue, and that have reached a disk
 	urgent         uint64          // the last of those added that must not wait for others
-	unrationed     uint64          // the last that may wait only for gatherTime
-	paces          hostapi.Paces
+	rationed       rationed
 	flushing       int               // callers that wait for the queue
 	lastUnread     map[int]time.Time // by breakpoint; see mayGather
 	lastWrite      hitlog.Stamp      // of this run
@@ -105,13 +104,20 @@ func (o *Outbox) Cancel(breakpoint int) {
 func (o *Outbox) Add(record hostapi.HitRecord, saved func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.queued >= queueBytes {
-		record = stripped(record, "no disk had room for it, or kept up")
+	if hit := (queuedHit{record, saved}); !o.keepApart(hit) {
+		o.enqueue(hit, !o.mayGather(&record, time.Now()))
 	}
-	o.added, o.queued = o.added+1, o.queued+bytesOf(&record)
-	o.queue = append(o.queue, queuedHit{record, saved})
+}
+
+// enqueue needs the lock.
+func (o *Outbox) enqueue(hit queuedHit, isUrgent bool) {
+	if o.queued >= queueBytes {
+		hit.record = stripped(hit.record, "no disk had room for it, or kept up")
+	}
+	o.added, o.queued = o.added+1, o.queued+bytesOf(&hit.record)
+	o.queue = append(o.queue, hit)
 	wasUrgent := o.urgent > o.written
-	if !o.mayGather(&record, time.Now()) {
+	if isUrgent || len(o.queue) >= gatherHits {
 		o.urgent = o.added
 	}
 	if len(o.queue) == 1 || !wasUrgent && o.urgent == o.added {
@@ -168,7 +174,7 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 		for _, hit := range waiting {
 			records = append(records, hit.record)
 		}
-		if o.save(o.rationedStacksLast(records), func(*store.Tx) {}) != nil {
+		if o.save(records, func(*store.Tx) {}) != nil {
 			if records, saved = firstLoad(waiting, judge); saved == 0 {
 				notify.Sleep(ctx, time.Second/writesPerSecond)
 				continue
@@ -296,7 +302,7 @@ func (o *Outbox) noteUnsent(hits []hostapi.HitRecord) {
 func (o *Outbox) SendsOnlyOthers(match func(breakpoint int) bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.paces) > 0 && o.sentEarlier && !hasKey(o.unsent, match)
+	return len(o.rationed.paces) > 0 && o.sentEarlier && !hasKey(o.unsent, match)
 }
 
 func hasKey[V any](byBreakpoint map[int]V, match func(breakpoint int) bool) bool {
