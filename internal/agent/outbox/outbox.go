@@ -316,7 +316,9 @@ func hasKey[V any](byBreakpoint map[int]V, match func(breakpoint int) bool) bool
 
 // Undelivered returns about how many hits are on their way to the coordinator.
 func (o *Outbox) Undelivered() (hits int) {
-	o.locked(func() { hits = len(o.queue) + int(o.lastWrite.Number-min(o.delivered, o.lastWrite.Number)) })
+	o.locked(func() {
+		hits = len(o.rationed.hits) + len(o.queue) + int(o.lastWrite.Number-min(o.delivered, o.lastWrite.Number))
+	})
 	return hits
 }
 
