@@ -95,7 +95,7 @@ func TestTheManualNamesFewCommits(t *testing.T) {
 	const most = 4
 	namedIn := map[string]string{}
 	for page, text := range pages(manual...) {
-		for _, word := range matches(`\b([0-9a-f]{7})\b`, text) {
+		for _, word := range matches(`\b([0-9a-f]{7,8})\b`, text) {
 			if page != "CHANGELOG.md" && strings.ContainsAny(word, "abcdef") && strings.ContainsAny(word, "0123456789") {
 				namedIn[word] = page
 			}
