@@ -21,8 +21,12 @@ func (p *Printer) Snapshots(list []api.Snapshot) {
 		if s.Hit.Storing {
 			size, expiry = cmp.Or(placeInQueue(s.Hit.Place), "being stored"), ""
 		}
+		location := "no breakpoint"
+		if s.Hit.File != "" {
+			location = Position(s.Hit.File, s.Hit.Line)
+		}
 		rows = append(rows, []string{
-			s.Hit.ID, s.Hit.Process, Position(s.Hit.File, s.Hit.Line), strconv.Itoa(len(s.Processes)), strconv.Itoa(s.Steps),
+			s.Hit.ID, s.Hit.Process, location, strconv.Itoa(len(s.Processes)), strconv.Itoa(s.Steps),
 			map[bool]string{true: "paused", false: "ran"}[s.Paused], size, s.Hit.Owner, expiry,
 		})
 	}
