@@ -27,4 +27,7 @@ A pass whose condition was false, but may have read freed memory, stays a sum. I
 
 A counted pass that waited for a reader gave up its ring place. The agent's death lost none, but a lost disk left only a count. It now keeps its place until it is read.
 
+**How often, with no fault.** Five quiet breakpoints each had 10,762 passes, at 25 requests a second with bursts of up to six, on three hosts that shared one core. They had conditions on numbers and strings, `--mine` and `--query`.
+None of the 53,810 passes was undecided, and each breakpoint had exactly the number of hits that was due. That was one run of seven minutes.
+
 **Tests.** `TestAPassThatCannotBeJudgedIsListedAndTakesNoNumber` and `TestAPassOnWhichItsProcessFindsNoValueIsListed` in e2e/finding, with the runs in its `runs_test.go`; `TestCountedPassesThatWaitForAReaderOutliveTheirDisk` in e2e/sharing; `TestTheFirstFaultsAreListedAndAllAreCounted` in internal/inject/trap.

@@ -3,6 +3,7 @@
 Open.
 
 Found by the outside checker. A request missed its deadline of 1 s before it reached its first handler. Its sender in the fleet had just added a tag for the first time, and an agent was killed during the wait.
+A later run on two busy cores needed no fault: the first tagged request reached its handler after 1.18 s.
 
 **Cause.** A stop with `--mine` or `--trace` engages the horizon only when its request comes, and [that request waits meanwhile](../gate.md#the-wait). The fleet's clock cannot be held until then, so the sender's deadline runs.
 In the simulator the wait is 79 ms of fleet time on one machine, 524 to 774 ms on twelve, and 1.8 to 2.7 s with far hosts.
