@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -44,10 +45,13 @@ func ParsePhases(text string) (Phases, error) {
 func (phases Phases) Check(processes []*record.Process, o Options) {
 	timeline := newTimeline(processes)
 	var checks sync.WaitGroup
+	running := make(chan struct{}, runtime.GOMAXPROCS(0)) // each check needs much memory
 	for i := range phases {
 		p, o := &phases[i], o
 		o.Since, o.Until = p.Since, p.Until
+		running <- struct{}{}
 		checks.Go(func() {
+			defer func() { <-running }()
 			var err error
 			p.Report, err = timeline.check(o)
 			if err != nil {
