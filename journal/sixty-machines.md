@@ -74,3 +74,20 @@ Twelve had not been listed, and one was gone when it was read, with the quota fu
 - With one budget for the whole fleet's reading, do 55 real hosts and three coordinators bear 100 captures and logpoints beside snapshots and records?
 - Does the end of a lift cause aborts? Twenty cycles of `break` and `clear` take turns with a control of the same length.
 - What do the release's stops, mixed work and faults give, the last beside a control with the same faults?
+
+## Aborts after a `clear`
+
+Several runs had aborts a few seconds after a `clear`, near the end of the lift, and none had a fair control. At 54741eb9, one fleet went twenty times
+through `break`, 3 s of waiting, `clear`, 10 s that held the lift, and 10 s of control.
+
+| | Length in all | Aborts | Stretches with any |
+|---|---|---|---|
+| From `break` to `clear` | 80 s | 0 | 0 of 20 |
+| After `clear` | 200 s | 2 | 1 of 20 |
+| Control | 200 s | 12 | 1 of 20 |
+
+The two came 3.8 s after their lift had ended. In both bad stretches, some host was losing half of its cores to other machines.
+One process jumped by 137 ms in the last cycle, which fails the checker. Its host was losing 2.3 of its 4 cores just then.
+
+These were all quick lifts, with a dip of 0.4 s at most. The two most suspect cases, here and [on 500 machines](thousand-machines.md), followed a slow one, which climbs from a rate under 0.1.
+So one more question is whether slow lifts cause aborts. Delaying the coordinators' packets should bring those about, and leave the services' own traffic alone.

@@ -16,7 +16,7 @@ A start of 1,000 was refused: no more than 500 could be had. So the same questio
 
 ## The answers, at 12105a0f
 
-[Scale](../docs/scale.md#5000-processes) has the table. All 496 hosts joined within 11 s, and no agent logged a warning.
+[Scale](../docs/scale.md#more-hosts) has the table. All 496 hosts joined within 11 s, and no agent logged a warning.
 
 - **Skew held.** It reached 14.0 ms and no more, over 100 stops, two engagings and two lifts. That is the least skew that fits the samples.
   Around one stop, late samples would also fit 26.5 ms. The 20.6 ms at 999 hosts was of the first kind, and that size is still untried.
