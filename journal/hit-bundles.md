@@ -18,7 +18,7 @@ The trap itself took 4 µs in the service, so a cheaper trap was not tried.
 A bundle is only a way to store and send hits. Anything irregular, such as a second reading of one of its hits, first turns it into ordinary entries.
 So the exchange and its proof are as they were. A test runs random writes, repeats and lost disks on a log with bundles and one without, and compares every answer.
 
-A bundle has at most 32 different records, since every reader decodes it whole. So 100 breakpoints on one hot line gain nothing.
+A bundle at first had at most 32 different records, since every reader decodes it whole. So 100 breakpoints on one hot line gained nothing, until [that was raised](fleet-budget.md).
 
 ## What each change gave
 

@@ -9,6 +9,7 @@ The changelog keeps only what a user must do or gains.
 ### Added
 
 - A [record](../docs/snapshots.md#record-steps) goes on through colleagues' records, stops, steps and pauses, and holds a far fleet for under half as long.
+- Busy captures and logpoints share [one budget](../docs/breakpoints.md#the-fleets-budget) on a large or shared fleet, so they do not hold up others' snapshots. Their hits that were read outlast the unread ones.
 - The default `--snapshot-disk` [grows with the disk](../docs/snapshots.md#limits), up to 40GB.
 - Steps, stacks and the first breakpoint are [quicker](../docs/performance.md#what-an-engineer-waits-for), most of all on distant hosts. Builds are [prepared ahead](../docs/inspecting.md#symbols) of their first breakpoint.
 - `lull mcp` lets [a coding agent](../docs/editors.md#coding-agents) list requests, take snapshots and read them.
