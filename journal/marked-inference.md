@@ -50,4 +50,7 @@ A function that may return with no call now has barriers after its stores too. B
 In 240 programs from seed 100120 on, one line of a kept function had no hits and no warning: seed 100309, where `case 0: v = v` left only a jump that nothing passes.
 The first form of the table took every line of a kept function as known. A line that is only a jump is now inferred. Nothing else was wrong.
 
+Another 180 programs, 70 from seed 7100000 and 110 from 7200000, had nothing wrong. But 1.17% of the default build's variables were refused or marked, which misses the target of 1%. The 240 had 0.88%.
+A few programs decide that share: in one, a single nested range-over-func body had 986 refusals, since its frame is asked about again at each hit below it. The earlier seeds were not run again, so a change in lull is not ruled out.
+
 Before marks, 420 programs had no wrong value of 2,401,873 in the default build, and 4 of 886,512 in plain builds. Two of 250,985 lines had too few hits, and none of 18,044 steps was wrong.
