@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -58,11 +59,14 @@ func (b browser) keyboard() hands {
 func TestThePageAloneFindsAValueInACaller(t *testing.T) {
 	s := startShop(t)
 	s.Do("break", "checkout", fmt.Sprint("shop.go:", callLine), "--log", "{o.Quantity} ordered")
+	// A goroutine that is on a core at a fork has no stack. So both connections are made now, and main accepts none during a snapshot.
+	s.order(1)()
+	theirs := new(http.Transport)
 	var customers sync.WaitGroup
 	t.Cleanup(customers.Wait)
 	customers.Go(func() {
 		for ; t.Context().Err() == nil; notify.Sleep(t.Context(), 50*time.Millisecond) {
-			s.order(1)()
+			s.orderBy(theirs, 1)()
 		}
 	})
 	b := openBrowser(t)

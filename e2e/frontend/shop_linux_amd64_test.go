@@ -146,10 +146,12 @@ services:
 }
 
 // order sends a request. The function that it returns waits for the price, which is 7 × quantity + 1.
-func (s shop) order(quantity int) func() string {
+func (s shop) order(quantity int) func() string { return s.orderBy(http.DefaultTransport, quantity) }
+
+func (s shop) orderBy(transport http.RoundTripper, quantity int) func() string {
 	answer := make(chan string, 1)
 	go func() {
-		response, err := (&http.Client{Timeout: 2 * rig.Patience}).Get(fmt.Sprintf("http://%s/?quantity=%d", s.read("checkout.address"), quantity))
+		response, err := (&http.Client{Transport: transport, Timeout: 2 * rig.Patience}).Get(fmt.Sprintf("http://%s/?quantity=%d", s.read("checkout.address"), quantity))
 		if err != nil {
 			answer <- err.Error()
 			return
