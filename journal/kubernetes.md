@@ -50,6 +50,8 @@ The agent forks only a process whose cgroups have room. But its container mounts
 | The mount of process 1 | Chosen. For a relative name, the agent first finds its own folder there, by its inode. |
 
 After that, services of 12, 18, 27, 34 and 48 MiB each lived through a breakpoint of six snapshots and one by hand. For the last two, `lull break` chose the pause and said why.
+A second trial used seven other pods: 18, 21, 30 and 46 MiB in 64, an empty service in 16, and two that took 42 MiB of heap or 32 MiB of tmpfs only after the breakpoint was set.
+Each had six requests at once, and none restarted. lull paused from 21 MiB up. The two that grew got partial snapshots first, and then whole ones in a pause.
 The test cluster has cgroup v1, so the relative names have been tested only on a model made of folders and links.
 
 ## What the tests found
@@ -59,11 +61,39 @@ The test cluster has cgroup v1, so the relative names have been tested only on a
   **The first fix did nothing,** since kubelet puts a pod's whole name in its own hosts file. All three newcomers that were watched exited once. The wait now leaves out the cluster's domain, and the tests allow lull's pods no restart at the installation.
 - On two nodes, the manual's `helm install` waited until its timeout for a third coordinator that had no node. The chart now refuses in 0.1 s, and names the value to set.
   Choosing one coordinator unasked was the other option. That number cannot be raised later, and an autoscaled cluster often starts small.
+- The manual's setting for ko did nothing. With `defaultFlags: ["-toolexec=lull toolexec"]` in `.ko.yaml`, ko 0.18.1 built a plain program, and its stack ended at its own process. With `GOFLAGS` the stack crossed two services.
+- An optimised image refused a breakpoint on a plain assignment, since no node has the source that shows it to be outside a loop. The manual's builds now leave the main module unoptimised, and that line took the breakpoint.
 - Fernhill's checker noticed [the steps of the wall clock](repaying-lag.md).
 
 ## Results
 
-Kubernetes 1.34.3 and containerd 2.2.10, with every node on the same four cores. Each ran once, unless its row says otherwise.
+These are from Kubernetes 1.34.3 and containerd 2.2.10, with every node on the same cores. Each ran once, unless its row says otherwise.
+
+### On eight cores
+
+`scripts/kubernetes fernhill` has five nodes. It adds 30 pods, deletes one, and starts a rollout and a drain. With `-control` it makes the same changes on a cluster without lull.
+
+| Run | The checker | Restarts | Worst skew | Worst jump | Waits for a core of over 3 ms: p99, worst |
+|---|---|---|---|---|---|
+| In a pause of 5 minutes | Clean | 0 | 2.63 ms | 19 ms | 46 ms, 279 ms |
+| The same, with the coordinators on volumes | Clean | 0 | 11.90 ms | 82 ms | 27 ms, 96 ms |
+| Without lull | Clean | 0 | | | 30 ms, 89 ms |
+| Without lull, again | Clean | 0 | | | 27 ms, 60 ms |
+
+The margins are thin. The checker allows a jump of 100 ms, and Fernhill aborts a transaction whose lock is held for 200 ms.
+The wait of 279 ms came 5 s after the pause, while the eight cores were 80 to 96% busy for 11 s. The controls had no such wait, so lull probably adds to it.
+An enrolled pod has one more container, and a process for each probe and for its stop. Their shares of the waits were not measured.
+
+The churn lasts 20 minutes. It replaces a node each minute, makes ten rollouts, and destroys a coordinator's node once. The captured line runs every 4 s.
+
+| The coordinators' homes | Seconds with stops, of 1,200 | Captures | Longest gap between them | Members that joined and lasted 10 s | Unarmed |
+|---|---|---|---|---|---|
+| The nodes' disks | 1,193 | 550 | 5.0 s | 192 | 0 |
+| The chart's default claims of 64Gi, bound to `hostPath` volumes that enforce no size | 1,194 | 560 | 5.0 s | 201 | 0 |
+
+`scripts/kubernetes shop -run 'TestShop/^a_(label|stack|snapshot)'` is a short form, with no sleeps. It passed five runs of five, in 63 to 83 s.
+
+### On three or four cores
 
 | Run | Result |
 |---|---|
@@ -74,7 +104,7 @@ Kubernetes 1.34.3 and containerd 2.2.10, with every node on the same four cores.
 | Fernhill's pause of 5 minutes, with 30 pods added, one deleted, a rollout and a drain | **The checker failed.** No pod restarted, and there was no election and no lost write, with a worst skew of 13.91 ms. But as some 45 pods started, processes waited up to 1.6 s for a core: 31 aborts, 142 deadline errors, 140 other failures, one expired lease, and a jump of 169 ms. |
 | The same additions, rollout and drain with no pause, still enrolled and with the churn's breakpoints | It failed alike: waits of up to 1.9 s, 14 aborts, 81 deadline errors and 312 other failures. |
 
-So the pause is not needed for those failures. Whether lull's gates, probes and launches are has not been tested: that takes a run with the namespace not enrolled, or more cores.
+So the pause is not needed for those failures. The control without lull has not been run on four cores.
 Starting the waiting pods two a second on each node did not cure them.
 
 ## What is not met
