@@ -101,7 +101,14 @@ The gains are noise or code layout. The two HTTP figures are too noisy to prove 
 The last two rows were first **−30% and −18%**. Tagged requests numbered channels too, and a channel that was numbered once stayed so. That bought nothing, since no tag follows a job.
 Now each hook tests one global word, and a channel stops numbering when no breakpoint wants it. The other rows were measured before that change.
 
-## Under load
+Those errors hid real misses. With 30 rounds over five orders of functions, [fasthttp, traced HTTP and the four stages](../docs/performance.md#with-nothing-armed) all lose over 5%.
+The stages lose about 3 ns for each value passed, and their profile has no part over 2%. The gains of NATS publishes and franz-go repeat in every run, and their cause is not known.
+
+That benchmark's control, a copy of the plain build, was up to 7% slower than the file that the linker had written. Once all three programs were copies, it stayed within 2.5%.
+
+Bytes were counted as all that a process wrote, divided by its messages. A token added 49 to a call of fasthttp, 60 to a traced HTTP call, 39 to a NATS publish and 30 to a record of kafka-go or sarama.
+A NATS request and its reply each had 31 more, and franz-go's compressed records 9. While only others' `--mine` breakpoints waited, no queue's message grew.
+
 
 `go test ./e2e/links -run TestLinks/load -stacks 10000`, on two cores with 12 clients: none of 10,000 stacks had another request's frame, or a hop out of order.
 A sender was killed 100 times, and its Kafka consumers then read their topics again from the start. 7,292 stacks had every hop, and the rest had a gap.
@@ -136,3 +143,6 @@ On the member that took the request, all 201 stops in the work of an entry reach
 Each request had an id in its key, topic or tuple, and each goroutine's variables were searched for it. In 13 stops that reached the handler, the stopped goroutine showed no id, so they are not checked.
 In all 85 unproven stacks the ids agreed. In two of OpenFGA's they differed, but the only id found at the stop was that of a stored tuple which the request was scanning.
 Sixty more stops on those two lines read the request itself, and all agreed with the gateway's.
+
+Leading from another member's entry to its proposer was not built. That member knows only etcd's id for the request, and nothing in it names a process. A search of the fleet by id would also have to prove that both are of one cluster.
+The gap now says that no proposer is known, or that the loop works for many requests. With three members of etcd, a stop in `txn.Put` reached the client on the member that took the request, and had that gap on the other two.

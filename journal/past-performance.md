@@ -1,4 +1,6 @@
-# Runs on one machine, up to the fourth release
+# Runs on one machine
+
+All but [the last section](#the-fifth-release) are of the fourth release or earlier.
 
 These figures are from virtual machines with 32 AMD EPYC threads. Several benchmarks ran at once, each pinned to its own threads: eight,
 unless a section says otherwise. Each figure is the range over three runs, and bold ones miss their target. Commits that are compared ran in turn.
@@ -144,3 +146,21 @@ No limit on throughput can hold for a service that does little but exec. A progr
 
 After a one-line edit of Fernhill's `service`, on six threads, `go build` takes 1.4 to 1.6 s and `lull build` 1.9 to 2.0 s. That is **1.2 to 1.3 times** as long, and the target is 1.25.
 8092e76 took 3.0 to 3.2 s.
+
+## The fifth release
+
+[The manual's](../docs/performance.md) unmarked figures are of 1b691375, in turn with b451e66. Those for the baseline, the transports, the list of requests and the two small crowds are of a39fe94d, which differs from it only in tests and documents.
+In those, the virtual machine waited 34 to 176 CPU seconds for its host in each run, where under 10 is usual. There was no time to repeat them. These runs came earlier the same day, three of each:
+
+| | Commit | The older version | That commit |
+|---|---|---|---|
+| Largest jump at 600 processes, ms, against b451e66 | b541fa24 | 6.0, 7.6 and 8.0 | 2.6, 3.9 and **11.9** |
+| Throughput lost on six threads, against b451e66 | 813caf8a | 4.5 to 5.1% | 3.3 to **6.0%** |
+| The same on twelve | 813caf8a | 2.3 to 5.7% | 3.4 to **5.1%** |
+| Worst skew at 25 processes, ms, against the baseline | b541fa24 | 3.5 to 12.9 | 1.3 to 3.8 |
+| Their largest jump | b541fa24 | 0.5 to 0.7 | 0.3 to 1.9 |
+| Their hit to stack, median | b541fa24 | 69 to 76 | 34 to 37 |
+| Their first breakpoint | b541fa24 | 939 to 1,518 | 452 to 498 |
+
+So at 600 processes, three runs in six had a jump over 5 ms, against six in six before. Each was shorter than that run's longest wait for a core away from pauses.
+An agent's peak memory had been given as 52 MB since the third release. It had already doubled by the fourth, and nobody had measured it.

@@ -55,3 +55,10 @@ Opening the processes for copying was only 7% of the agents' part.
 
 In later lists, 26% of the agents' samples went to finding again, in each process, what each deferred function unlocks and what each goroutine's first function is called.
 Both are now kept for each build. The gain in time has not been measured. Searching the records is next, with 17%.
+
+## All the symptoms' hooks together
+
+`BenchmarkEcho` compared b541fa24 with a copy whose hooks for listing, errors, selectors and logged calls did nothing. Each protocol had 18 runs of 32 rounds, over 16 orders of functions.
+gRPC lost 0.5% ± 0.4 and HTTP 0.4% ± 0.4, while their controls moved by +0.3% and −0.2%. So the target of 0.5% is not resolved. The copy kept the hooks' fields.
+
+Six runs of `BenchmarkRequests` at 12105a0f, on eight threads, had medians of 102 to 146 ms. The worst list took 251 ms, and the first 289 to 671.
