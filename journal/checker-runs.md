@@ -126,3 +126,52 @@ The second checker was likewise taught that a hit may be let go, that a kept sto
 A tenth storm, at dc94b81c with 50 agents, had 16 faults in pairs, 11,739 hits and 167 stacks. It broke no check, and had no burst.
 
 Not tried: Kubernetes, NATS, delay in the storm, and a host's loss of pages that were not synced.
+
+## The last check, at 8a8aeae0
+
+Two storms ran on twelve threads, each with 50 agents and three coordinators. Each had a control of equal length, with `--control`. No run was repeated.
+
+    verify storm --for 5m --calm 2s --seed 41
+    verify storm --for 3m --calm 1s --seed 42 --only 'disk-(coordinator|follower)|full-|stalled-|destroy'
+
+The first had 50 faults in pairs. The second paired 16 faults of coordinators' disks with 16 destroyed hosts. Every forgery of the first one's record was caught.
+The judge was stricter than before: it accepted a lost snapshot only if a coordinator or a host of that request had failed.
+
+| Check | Checked in the storms | Flags | Flags in the controls |
+|---|---|---|---|
+| `backward`; `jumps`; `frozen` | 23,360; 992; 16,286 | 0 | 0 |
+| `skew`; `skew-failing` | 3,849; 19,511 | 0. The worst was 13.8 ms. | 0 |
+| `stopped`; `resume`; `mid-pause`; `joined` | 26; 19; 217; 324 | 0 | 0 |
+| `hits`; `armed`; `bursts`; `hit-count`; `times` | 46,741; 692; 32,320; 1,806; 245 | 0 | 0 |
+| `hits-kept`; `breakpoints`; `recordings`; `kept` | 110; 883; 979; 5,599 | 0 | 0 |
+| `stacks`; `links`; `steps` | 626; 177; 166 | 0 | 0 |
+| `gated`; `requests`; `revoked`; `commands` | 4; 1,602; 82; 6,832 | 0 | 0 |
+| `history` | 63,275 | 0 | 0 |
+| `aborts` | 85,363 | **347**, in one incident | 0 of 70,228 |
+| `elections`, `full-rate` and the rest | 2 runs | 0 | 0 |
+
+**The aborts are an open fault.** In the second storm, the leader was killed, and a host was destroyed 1.1 s later, just after it had joined the new leader.
+Its replacement joined at once, but its services waited over 10 s for the fleet's clock, and said so. Their callers' connections were refused meanwhile.
+The destroyed host left the fleet after 14 s, where those just before and after it took 1 or 2.
+
+The likely cause comes from reading the code, and no test shows it. A new leader waits while any host's last probe says that its clock is still ramping (`recover` in internal/horizon).
+A dead host never sends a newer probe, so the leader waits for the whole life of a grant.
+
+A script of its own then tried the newest code, on ten hosts with three coordinators and four threads. Six users flooded one line, others took snapshots, and new builds kept starting.
+It killed or stopped leaders, agents and readers, emptied leaders' disks, and destroyed hosts just after a snapshot's pass.
+Three runs had 54 faults, and two were controls. One of each kind was of this commit, and the rest of 813caf8a.
+
+| Promise | Checked with faults | Flags | Controls |
+|---|---|---|---|
+| Each pass of a flood has one hit | 270,660 | 0 | 0 of 109,380 |
+| A new member's first pass has a hit | 189 | 0 | 0 of 166 |
+| A snapshot is whole, or its breakpoint is given back | 95, of which 24 needed another request | 0 | 0 of 146 |
+| A pause ends though its agent and watchdog are stopped | 2 | 0, but it took 9.7 and 10.0 s | |
+| One process's logpoint hits are listed in order | 9 logpoints | **All 9** | 0 of 6 |
+
+The hits that came late were nearly all ones with a message, so they had probably waited for a reader. The manual allows that, but it was not traced.
+Snapshots were also lost while readers were killed again and again. Each said so, and gave its breakpoint back.
+
+The load test of `e2e/links` also passed with `-stacks 1000` and seeds 41 and 42. Of its 2,000 stacks, 1,861 were whole, and a sender was killed 20 times.
+
+Not tried: Kubernetes, delay, a host's loss of pages that were not synced, the hit log's limit, upgrades, and restoring a backup.
