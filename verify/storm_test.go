@@ -43,6 +43,15 @@ var stormForgeries = map[string]map[string]forgery{
 			c.Reply.Value = "7"
 		}
 	})},
+	"times": {"snapshots that are lost for no reason": lastHits(func(hits []record.Hit) []record.Hit {
+		for _, hit := range slices.Clone(hits) {
+			if hit.Kind == "snapshot" {
+				hit.ID, hit.LetGo, hit.Note = hit.ID+"0", true, "no snapshot was kept"
+				hits = append(hits, hit)
+			}
+		}
+		return hits
+	})},
 	"gated": {"a request that slips through its gate": lastHits(func(hits []record.Hit) []record.Hit {
 		for i := range hits {
 			hits[i].Kind = "capture"

@@ -86,6 +86,15 @@ func (r *run) listings(f func(record.Time, []record.Hit)) (hits []record.Hit) {
 	return hits
 }
 
+// hostNames returns lull's latest name for each host that has had a hit.
+func (r *run) hostNames() map[string]string {
+	names := map[string]string{}
+	for _, hit := range r.listings(func(record.Time, []record.Hit) {}) {
+		names[r.starts[hit.Process].Host] = hit.Host
+	}
+	return names
+}
+
 // A ledger compares one breakpoint's hits in one process with that process's own count.
 type ledger struct {
 	letGo    int     // of the hits
@@ -110,10 +119,7 @@ func (r *run) ledgers() map[ledgerKey]*ledger {
 		return ledgers[key]
 	}
 	byID := map[int]*breakpoint{}
-	hits, names := r.listings(func(record.Time, []record.Hit) {}), map[string]string{}
-	for _, hit := range hits {
-		names[r.starts[hit.Process].Host] = hit.Host
-	}
+	hits, names := r.listings(func(record.Time, []record.Hit) {}), r.hostNames()
 	passes := slices.SortedFunc(maps.Values(r.passes), func(a, b *pass) int { return cmp.Compare(a.from, b.from) })
 	for _, b := range r.breakpoints() {
 		byID[b.id] = b

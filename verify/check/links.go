@@ -19,11 +19,10 @@ func (r *run) isVisit(p *pass) bool { return r.starts[p.trail[0]].Group == layou
 // checkLinks wants a stack to cross the ledger's log, the channel and the queue, up to the gate that sent the mail,
 // if its breakpoint was set before that. checkStacks sees to it that whatever is shown is true.
 func (r *run) checkLinks(f *finding) {
-	tickets, set, whole := r.tickets(), map[int]record.Time{}, map[string]int{}
+	tickets, names, whole := r.tickets(), r.hostNames(), map[string]int{}
+	set, unreached := map[int]record.Time{}, map[int][]string{}
 	for _, b := range r.breakpoints() {
-		if set[b.id] = b.certain.from; len(b.unreached) > 0 {
-			set[b.id] = never
-		}
+		set[b.id], unreached[b.id] = b.certain.from, b.unreached
 	}
 	for _, e := range r.answered("stack") {
 		c := e.Command
@@ -38,6 +37,11 @@ func (r *run) checkLinks(f *finding) {
 		sent := r.passes[passKey{p.trail[gate], p.ticket}]
 		if sent == nil || sent.from < set[c.About.Breakpoint] {
 			continue
+		}
+		if r.struck(sent.from, p.from, failure) && slices.ContainsFunc(p.trail[gate:], func(process string) bool {
+			return slices.Contains(unreached[c.About.Breakpoint], names[r.starts[process].Host])
+		}) {
+			continue // lull said that a host on the mail's way may not have the breakpoint yet
 		}
 		f.Checked++
 		shown := hops(c.Reply.Frames)

@@ -1,9 +1,7 @@
 package check
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 
 	"lull.example/lull/verify/record"
 )
@@ -19,25 +17,27 @@ func (r *run) checkTimes(f *finding) {
 			due[id] = append(due[id], p.to)
 		}
 	}
-	lists, unforked := r.answered("breakpoints"), r.unforked(f)
+	lists, lost := r.answered("breakpoints"), r.lostCopies(f)
 	for _, b := range r.breakpoints() {
 		if b.Times == 0 {
 			continue
 		}
 		f.Checked++
-		if letGo[b.id] > unforked[b.id] && !r.mayGiveWay(b) {
+		if letGo[b.id] > len(lost[b.id]) && !r.mayGiveWay(b) {
 			f.violate(b.certain.from, "breakpoint %d has %d hits that were let go, with nothing to give way to", b.id, letGo[b.id])
 		}
 		passes, spent := slices.Sorted(slices.Values(due[b.id])), r.end
 		passes = passes[min(len(passes), letGo[b.id]):] // later passes take those places
+		for _, storing := range lost[b.id] {            // it was not armed meanwhile
+			passes = slices.DeleteFunc(passes, func(at record.Time) bool { return storing.from <= at && at <= storing.to })
+		}
 		if len(passes) >= b.Times {
 			spent = passes[b.Times-1]
 		}
 		lostPower := slices.ContainsFunc(r.faults, func(e record.Event) bool { // a host may take hits with it that were counted
 			return e.Fault.Effect == record.PowerLoss && b.possible.from <= e.At.Add(slack) && e.At.Add(-5*slack) <= spent
 		})
-		lostCopy := unforked[b.id] > 0 && r.struck(b.possible.from, b.possible.to, failure) // it was not armed while that copy was storing
-		if n := hits[b.id]; n > b.Times || n < min(b.Times, len(passes)) && !lostPower && !lostCopy {
+		if n := hits[b.id]; n > b.Times || n < min(b.Times, len(passes)) && !lostPower {
 			f.violate(b.certain.from, "breakpoint %d has %d hits, for the first %d of at least %d passes", b.id, n, b.Times, len(passes))
 		}
 		for _, set := range r.answered("break") { // a record's hit is listed, and its breakpoint spent, once it has ended
@@ -53,27 +53,6 @@ func (r *run) checkTimes(f *finding) {
 			}
 		}
 	}
-}
-
-// unforked counts, by breakpoint, the passes that say why they got no whole snapshot. The manual allows that in a failure and on a busy host.
-// Only a wide run is given that excuse, since the others take few snapshots.
-func (r *run) unforked(f *finding) map[int]int {
-	counts, busy := map[int]int{}, 0
-	if !r.wide {
-		return counts
-	}
-	copies := map[int]bool{}
-	for _, set := range r.answered("break") {
-		copies[set.Command.Reply.ID] = slices.Contains(set.Command.Args, "--snapshot") || slices.Contains(set.Command.Args, "--record")
-	}
-	for _, hit := range r.listings(func(record.Time, []record.Hit) {}) {
-		if hit.LetGo && hit.Note != "" && copies[hit.Breakpoint] {
-			counts[hit.Breakpoint]++
-			busy += strings.Count(hit.Note, "too busy")
-		}
-	}
-	f.Summary = fmt.Sprintf("%d passes got no snapshot because their host was too busy", busy)
-	return counts
 }
 
 // mayGiveWay reports whether a breakpoint's hits may have been let go: it stops the fleet, and a step or a record was under way in its life.
