@@ -39,7 +39,7 @@ func (x *lister) lateStores(v *Variable, own machine.Cell, size int64, isEmpty b
 	code := x.fn.code
 	first, _ := code.StraightFrom(x.goal)
 	for i := first; i < x.goal; i++ {
-		if code[i].Writes(own, size) && x.order(i) > 0 {
+		if code[i].Writes(own, size) && x.isEarly(v, i) {
 			return nil, false
 		}
 	}
@@ -70,6 +70,13 @@ func (x *lister) lateStores(v *Variable, own machine.Cell, size int64, isEmpty b
 		}
 	}
 	return late, true
+}
+
+// isEarly reports whether a store that has been made should be yet to come: it is a later line's, or
+// the frame's own line's. A line that declares the variable, or heads its loop, goes on after assigning it.
+func (x *lister) isEarly(v *Variable, store int) bool {
+	order := x.order(store)
+	return order > 0 || order == 0 && !x.InCall && x.Line > v.Line && !x.isInLoopHeader(v, store)
 }
 
 // mayUseAddress reports false for an instruction that takes a slot's address for nothing, as a barrier can in a loop.
