@@ -154,6 +154,14 @@ func TestAStoreAheadOfItsLinesMarkMatchesItsRecord(t *testing.T) {
 	checkBuilds(t, "default", program, must.Get(program.Record(t.TempDir())), newScoreboard(t, map[string]float64{"default: variables, callers": 0.01}), seed, 0)
 }
 
+// In this program, a line's arithmetic begins before the last line has added to a local that a pointer leads to.
+func TestALocalBehindAPointerMatchesItsRecord(t *testing.T) {
+	t.Parallel()
+	const seed, functions = 9448686287, 4
+	program := truth.Generate(seed, functions)
+	checkBuilds(t, "default", program, must.Get(program.Record(t.TempDir())), newScoreboard(t, map[string]float64{"default: variables, callers": 0.01}), seed, 0)
+}
+
 // The newest compiler optimises most. Each of these programs once had a wrong answer from it.
 func TestThePlainBuildsOfTheNewestGoMatchTheirRecord(t *testing.T) {
 	t.Setenv("GOTOOLCHAIN", releases[len(releases)-1])

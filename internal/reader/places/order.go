@@ -152,6 +152,11 @@ func (c lineCopy) hasEffect(i int) bool {
 	return in.IsCall && !in.IsBarrier && !in.IsCheck || in.Stores
 }
 
+// changesInPlace reports whether an instruction does arithmetic on a slot, which a spill never does. A pointer may lead there.
+func (c lineCopy) changesInPlace(i int) bool {
+	return c.Code[i].To.Kind == machine.Slot && !c.Code[i].OnlyMoves
+}
+
 // pastEarlierLines moves an instruction on to the line's first anchor, if an earlier line, or code around the
 // copy, has yet to take effect there. The optimiser starts on a line's arithmetic as soon as the operands are known.
 func (c lineCopy) pastEarlierLines(start int) int {
@@ -160,7 +165,7 @@ func (c lineCopy) pastEarlierLines(start int) int {
 		return start
 	}
 	for i, isOnTheWay := range c.Between(start, anchor) {
-		if isOnTheWay && (c.hasEffect(i) || c.forks(i)) && c.lineAt(i) < c.line {
+		if isOnTheWay && (c.hasEffect(i) || c.changesInPlace(i) || c.forks(i)) && c.lineAt(i) < c.line {
 			return c.leadIn(anchor)
 		}
 	}
