@@ -41,7 +41,13 @@ func (w *frameWriter) toMemory(addr uint64, data target.Bytes) {
 	if w.own != nil && w.own.HasOwnSlot() && !w.isInHand {
 		return // a register that equals it is there for something that an earlier line made of it
 	}
-	for _, c := range w.copiesIn(written) {
+	copies := w.copiesIn(written)
+	if w.own == nil && len(copies) > 0 {
+		// A pointer has led into the frame. The register may stand for this memory, or for the variable that it was filled from.
+		w.err = errors.Join(w.err, fmt.Errorf("%s cannot be set here, since the code has its value in a register that may serve another variable: step past a call, and try again", w.name))
+		return
+	}
+	for _, c := range copies {
 		if !slices.Contains(w.registers, c.register) {
 			w.toRegister(c.register, 0, data.Part(c.Start-addr, c.End-addr))
 		}
