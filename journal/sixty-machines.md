@@ -75,9 +75,28 @@ Twelve had not been listed, and one was gone when it was read, with the quota fu
 - Does the end of a lift cause aborts? Twenty cycles of `break` and `clear` take turns with a control of the same length.
 - What do the release's stops, mixed work and faults give, the last beside a control with the same faults?
 
+## Three tries at the fleet's budget
+
+Each ran 250 engineers for two minutes, with a record for one in ten, beside 100 captures and logpoints. All were on one set of machines, with a new fleet each time.
+The budget had passed its tests on one machine before the first. Times are in ms.
+
+| | 936ad21e | 85728b35 | 2d6afb12 |
+|---|---|---|---|
+| `break`, median | 3,300 | 7,100, once the log was full | 204 |
+| A host's report, median | 11,100 | 1,700 | Under 1; p90 133 |
+| Snapshots and records | 21 not listed in two minutes | Not counted | 250 of 250 whole |
+| From `break` to the stack, median; p99 | | | 592; 1,534 |
+| Clock rate | About 0.35 | | 0.69 |
+
+1. The ration never began, since its signal travelled in the reports, which were 10 s behind. Each breakpoint that ended also made every host wait 2 s for its flood.
+   On the two busiest hosts, a snapshot's hit waited over three minutes. It held the place of `--times` meanwhile, so ten more passes gave nothing. The first guess, that those hits were lost, was wrong.
+2. The ration got a call of its own, and the reports had caught up after 45 s. Then the log reached its two million hits.
+   Eviction rewrote a bundle once for each owner in it, which was three quarters of the CPU that storing hits took.
+3. Eviction now rewrites a bundle once for each line, and quiet hits no longer cut bundles. The two went in together, so their shares are unknown. This run had no abort.
+
 ## Aborts after a `clear`
 
-Several runs had aborts a few seconds after a `clear`, near the end of the lift, and none had a fair control. At 54741eb9, one fleet went twenty times
+Several runs had aborts a few seconds after a `clear`, near the end of the lift, and none had a fair control. One fleet went twenty times
 through `break`, 3 s of waiting, `clear`, 10 s that held the lift, and 10 s of control.
 
 | | Length in all | Aborts | Stretches with any |
