@@ -171,6 +171,8 @@ type Process struct {
 	PID         int    `json:"pid"`
 	Incarnation uint64 `json:"incarnation,string"`
 	Executable  string `json:"executable"`
+	// Container is the id of its container, on a node of a cluster. Pods of two namespaces may share every name.
+	Container string `json:"container,omitempty"`
 	// Build names its binary by content. It is empty if that cannot be read.
 	Build string `json:"build,omitempty"`
 	// NotGo marks a program that was never meant to be debugged, such as a wrapper script.

@@ -70,7 +70,7 @@ func (k launchHooks) answerProbes(ctx context.Context, p launch.Process) (releas
 func (k launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Tracee) error {
 	incarnation := token.NewIncarnation()
 	m := &members.Member{Record: members.Record{
-		Process: api.Process{Name: k.nameFor(p, incarnation), Group: p.Group, PID: p.ID.Pid, Incarnation: uint64(incarnation)},
+		Process: api.Process{Name: k.nameFor(p, incarnation), Group: p.Group, PID: p.ID.Pid, Incarnation: uint64(incarnation), Container: k.containerOf(p.ID.Pid)},
 		ID:      p.ID,
 		Began:   k.config.Page.Real(),
 	}}

@@ -6,7 +6,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/launch"
 	"lull.example/lull/internal/kube"
 )
@@ -40,4 +42,19 @@ func vetPod(key kube.Key, request launch.Request) error {
 		return errors.New("this agent starts only the containers that lull enrolled, under the group and name that it gave them")
 	}
 	return nil
+}
+
+// containerID finds the last id in a cgroup's name, since a node may itself be a container.
+var containerID = regexp.MustCompile(`.*([0-9a-f]{64})`)
+
+// containerOf returns the id that the runtime gave a process's container, or "" if it has none.
+func (k *Keeper) containerOf(pid int) string {
+	if k.config.PodDir == "" {
+		return ""
+	}
+	cgroups, _ := proc.Read(pid, "cgroup") // it may have ended
+	if found := containerID.FindSubmatch(cgroups); found != nil {
+		return string(found[1])
+	}
+	return ""
 }
