@@ -1,5 +1,7 @@
 # Stops that wait for free
 
+The gate has been [deleted](bugs/gate-delays-inside-sender.md), since it made requests wait on a running clock. This page records how it worked.
+
 ## The problem
 
 On 60 machines, 100 `--mine` stops that waited for their requests kept the horizon engaged, and the clock ran at 0.69. Nothing could have hit them.

@@ -13,7 +13,6 @@ import (
 	"lull.example/lull/internal/agent/arming"
 	"lull.example/lull/internal/agent/binaries"
 	"lull.example/lull/internal/agent/counts"
-	"lull.example/lull/internal/agent/gate"
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/lend"
 	"lull.example/lull/internal/agent/losses"
@@ -119,7 +118,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return a.keepToRation(working) })
 	tasks.Go(a.hits.watchRings)
 	tasks.Go(func() error { return a.peers.FindSilent(working, a.unanswered) })
-	tasks.Go(func() error { return a.gate.Run(working) })
 	tasks.Go(func() error { return a.hits.watchRuns(working) })
 	tasks.Go(func() error { return watchFreezer(working, a.freezer) })
 	tasks.Go(a.keeping.KeepWarm)
@@ -173,13 +171,9 @@ func (a *agent) open() (err error) {
 	}
 	a.binaries = binaries.Open(a.config.Home.AgentBuilds(), &a.members, func() { a.uplink.InventoryChanged() }, a.neededBuilds)
 	maker := &plans.Maker{Ctx: a.ctx, Book: plans.Open(a.config.Home.Plans()), Uplink: &a.uplink, Binaries: a.binaries, Brake: a.brakeForSymbols, Erase: a.eraseStart}
-	a.gate = gate.New(gate.Config{
-		Orders: a.orders, Members: &a.members, FleetTime: a.fleetTime,
-		AskForStops: a.askForStops, EnteredChanged: func() { a.uplink.InventoryChanged() },
-	})
 	a.arming = arming.New(arming.Config{
 		Ctx: a.ctx, Orders: a.orders, Members: &a.members, Uplink: &a.uplink, Counts: a.counts, Losses: a.losses,
-		Plans: maker, Gate: a.gate, Host: armingHost{a}, PluginDir: a.config.Home.AgentBuilds(),
+		Plans: maker, Host: armingHost{a}, PluginDir: a.config.Home.AgentBuilds(),
 	})
 	if a.freezer, err = freeze.Open(a.page.Path()); err != nil {
 		return err

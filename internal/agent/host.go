@@ -9,7 +9,6 @@ import (
 	"lull.example/lull/internal/agent/arming"
 	"lull.example/lull/internal/agent/binaries"
 	"lull.example/lull/internal/agent/counts"
-	"lull.example/lull/internal/agent/gate"
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/members"
@@ -55,7 +54,6 @@ type host struct {
 	counts    *counts.Table
 	losses    *losses.Table
 	arming    *arming.Armer
-	gate      *gate.Keeper
 	binaries  *binaries.Keeper
 	outbox    *outbox.Outbox
 	governor  *governor.Governor

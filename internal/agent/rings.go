@@ -7,7 +7,6 @@ import (
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/token"
 )
 
 // idleScan is how often the rings are read with no bell, in case a process died before it could ring.
@@ -24,7 +23,6 @@ func (a *hitService) watchRings() error {
 		if a.ctx.Err() != nil {
 			return nil
 		}
-		a.gate.Saw(token.GateKey(a.page.TakeKnock()))
 		conditional := a.scanRings()
 		if _, held := a.page.Now(); held {
 			a.pauses.Scanned(uint32(mark))

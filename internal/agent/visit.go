@@ -143,7 +143,6 @@ func (v *visit) run() {
 			v.ask()
 			return
 		case pass.List:
-			a.gate.Saw(v.intent.GateKey()) // if it should have stopped the fleet, its next pass can
 			v.Release()
 			v.record = v.finalRecord()
 			v.record.Trace = cmp.Or(v.record.Trace, v.intent.Trace) // even an unread hit has passed that test

@@ -17,7 +17,6 @@ type bench struct {
 func (b *bench) Repaid() int64                         { return 0 }
 func (b *bench) Real() int64                           { return b.now }
 func (b *bench) Now() (int64, bool)                    { return 0, false }
-func (b *bench) CloseGate(int64)                       {}
 func (b *bench) Set(int64)                             {}
 func (b *bench) Update(func(int64, int64) clock.Curve) { b.writes++ }
 func (b *bench) Curve() clock.Curve                    { return clock.Curve{Segments: make([]clock.Segment, 1)} }

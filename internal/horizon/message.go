@@ -43,8 +43,6 @@ type Grant struct {
 	MayStop   bool   // every host is engaged
 	Gathered  bool   // reports go back through the relays
 	NoBrake   bool   // some host keeps the fleet from engaging, so asking for the brake is in vain
-	// GateClosed makes the requests that a stop is for wait; see gate.go.
-	GateClosed bool
 	// AsksPromises of the hosts that are not armed; see promise.go.
 	AsksPromises bool
 }
@@ -71,7 +69,6 @@ type Report struct {
 	Brake bool // it has work that its services must not feel, and wants the fleet's clock slowed
 	// Crowded means that it has next to no CPU time to spare.
 	Crowded bool
-	Stops   bool // it has a request that a stop is for, and wants the horizon engaged
 	WallOff bool // it has not repaid what the grant has
 	Pause   uint32
 	Clock   int64

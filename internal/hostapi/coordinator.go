@@ -9,11 +9,10 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/target"
-	"lull.example/lull/internal/token"
 )
 
 // Protocol changes whenever these calls or the clock's datagrams do.
-const Protocol = 7
+const Protocol = 8
 
 // MaxRequestBytes limits every request in either direction.
 const MaxRequestBytes = 64 << 20
@@ -94,8 +93,6 @@ type Inventory struct {
 	Skips     SkipsStamp       `json:"skips,omitzero"`
 	Brake     []BrakeCause     `json:"brake,omitempty"` // why the host slows the fleet's clock, or last did
 	Crashed   []api.Crash      `json:"crashed,omitempty"`
-	// Entered has the keys of the requests for which the host keeps the horizon engaged.
-	Entered []token.GateKey `json:"entered,omitempty"`
 }
 
 // A SkipsStamp dates each Arming's Lost and Faults.

@@ -55,12 +55,15 @@ func readValue[T any](mem io.ReaderAt, addr uint64, values []T) error {
 	return nil
 }
 
+// compatibleSince is the first version that has every field where this one has it.
+const compatibleSince = 9
+
 type core struct {
-	incarnation                             Incarnation
-	serves, fetches, traces, tags, outdated bool
-	stateOffset, goidOffset, statusOffset   uint64
-	gSize                                   uint64 // of the part that is read
-	allGs, allGCount                        uint64
+	incarnation                           Incarnation
+	serves, fetches, traces, outdated     bool
+	stateOffset, goidOffset, statusOffset uint64
+	gSize                                 uint64 // of the part that is read
+	allGs, allGCount                      uint64
 }
 
 // recordSize is less than that of an abi.LullRecord in an older lull's snapshot.
@@ -87,10 +90,9 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 	found := core{
 		incarnation:  Incarnation(b.u64(unsafe.Offsetof(c.Incarnation))),
 		serves:       b.u64(unsafe.Offsetof(c.Serves)) != 0,
-		fetches:      version == abi.LullVersion && b.u64(unsafe.Offsetof(c.Fetches)) != 0,
-		outdated:     version < abi.LullVersion,
+		fetches:      version >= compatibleSince && b.u64(unsafe.Offsetof(c.Fetches)) != 0,
+		outdated:     version < compatibleSince,
 		traces:       b.u64(unsafe.Offsetof(c.Traces)) != 0,
-		tags:         b.u64(unsafe.Offsetof(c.Tags)) != 0,
 		stateOffset:  b.u64(unsafe.Offsetof(c.StateOffset)),
 		goidOffset:   b.u64(unsafe.Offsetof(c.GoidOffset)),
 		statusOffset: b.u64(unsafe.Offsetof(c.StatusOffset)),

@@ -142,14 +142,11 @@ func setWanted(b *testing.B, cmd *exec.Cmd) {
 	}
 	must.Succeed(b, records.SetPicks(mem, token.NewPickTable(terms)))
 	var wants token.Wanted
-	gated := token.Gated{}
 	for i := range *mine {
 		wants |= token.WantsOwner(token.Tag(i + 1))
-		gated[token.Selector{Owner: token.Tag(i + 1)}.GateKey()] = true
 	}
 	if *wanted {
 		wants |= token.WantsAll
 	}
-	must.Succeed(b, records.SetGated(mem, gated))
 	must.Succeed(b, records.SetWanted(mem, wants))
 }

@@ -19,7 +19,7 @@ var syscallPlan = plan{
 // withSyscalls adds the runtime's part, if the program is for the one system on which lull runs it.
 func (p plan) withSyscalls(runtime fileSet) plan {
 	if runtime.has("vdso_linux_amd64.") {
-		p.added = append([]string{"runtime_bell.go", "runtime_shortcuts.go", "runtime_syscalls.go", "runtime_timers.go"}, p.added...)
+		p.added = append([]string{"runtime_shortcuts.go", "runtime_syscalls.go", "runtime_timers.go"}, p.added...)
 		p = p.with( // the runtime's own mark of a fork is lost when a goroutine is asked to yield
 			hook{in: "m", at: lastField, code: "lullForking bool"},
 			hook{in: "syscall_runtime_BeforeFork", at: entry, code: "getg().m.lullForking = true"},
@@ -28,8 +28,6 @@ func (p plan) withSyscalls(runtime fileSet) plan {
 			hook{in: "osinit", at: entry, code: "lullShortenClock()"},
 			hook{in: "netpoll", at: insteadOf("syscall.EpollWait").ifAny(), code: "lullPollNetwork"},
 			hook{in: "netpoll", at: insteadOf("linux.EpollWait").ifAny(), code: "lullPollNetwork"}) // from Go 1.26
-	} else {
-		p.added = append([]string{"runtime_nobell.go"}, p.added...)
 	}
 	return p
 }

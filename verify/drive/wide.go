@@ -124,7 +124,7 @@ func (t *take) stopBeyondQueue() {
 	}
 }
 
-// visit sets a stop with --mine, lets the horizon lift, and sends the one request that the stop is for.
+// visit sets a stop with --mine, gives the horizon time to lift by mistake, and sends the one request that the stop is for.
 func (t *take) visit() {
 	u := t.stopper
 	group := []string{layout.Store, layout.Router, layout.Sorter, layout.Ledger}[t.Random.IntN(4)]
@@ -135,7 +135,7 @@ func (t *take) visit() {
 	}
 	lifting, cancel := context.WithTimeout(context.Background(), 6*time.Second)
 	defer cancel()
-	_, _ = u.client.Until(lifting, func(s api.Status) bool { return !s.Clock.Engaged }) // others' work may keep it engaged
+	_, _ = u.client.Until(lifting, func(s api.Status) bool { return !s.Clock.Engaged }) // if it lifts, the hit is no stop, and the check fails
 	t.strikeWithin(time.Second, t.Host)
 	done := make(chan struct{})
 	go func() {

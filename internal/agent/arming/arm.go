@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/counts"
-	"lull.example/lull/internal/agent/gate"
 	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/orders"
@@ -31,7 +30,6 @@ type Config struct {
 	Counts  *counts.Table
 	Losses  *losses.Table
 	Plans   *plans.Maker
-	Gate    *gate.Keeper
 	Host    Host
 	// PluginDir is for copies of the plugins that members load.
 	PluginDir string
@@ -112,7 +110,6 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 	}
 	m.CannotStop.Store(!canStop)
 	a.markMessages(m)
-	a.config.Gate.Mark(m)
 
 	var goals []hostapi.Goal
 	for id, intent := range wanted {
@@ -207,7 +204,6 @@ func (a *Armer) armOne(m *members.Member, id int, intent hostapi.Intent, s membe
 func (a *Armer) Inventory() hostapi.Inventory {
 	inventory := hostapi.Inventory{Serial: a.config.Uplink.InventorySerial(), Arming: map[int]hostapi.Arming{}}
 	a.config.Host.Describe(&inventory)
-	inventory.Entered = a.config.Gate.Entered()
 	living := a.config.Members.Living()
 	for _, m := range living {
 		inventory.Processes = append(inventory.Processes, m.Describe())

@@ -152,9 +152,6 @@ func activateCallerContext(t *tracee.Tracee, stub clock.Stub, incarnation token.
 	}
 	entry, _ := t.Auxv(tracee.AtEntry)
 	core := binary.Core + entry - program.Entry
-	if err := token.ConnectGate(t, core, stub.Bell, stub.Knock, stub.GateOpens); err != nil {
-		return "", err
-	}
 	if err := token.ConnectClock(t, core, token.Clock(stub.ShortPath)); err != nil {
 		return "", err
 	}

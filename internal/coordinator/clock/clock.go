@@ -14,7 +14,6 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/horizon/pacer"
-	"lull.example/lull/internal/token"
 )
 
 const (
@@ -87,24 +86,24 @@ func (c *Clock) UpdateDemand(commands int) {
 	defer c.mu.Unlock()
 	c.commands += commands
 	c.ExpectHoldsAnywhere(c.commands > 0) // a step may end in any process
-	c.WantStops((c.commands > 0 || c.isAlwaysNeeded()) && len(c.Unjoined()) == 0)
+	c.WantStops((c.commands > 0 || c.anyCanStop()) && len(c.Unjoined()) == 0)
 }
 
-// isAlwaysNeeded reports whether a breakpoint may stop the fleet at any moment. For the others, hosts ask when a request comes to their gates.
-func (c *Clock) isAlwaysNeeded() bool {
-	gated := map[token.GateKey]bool{}
+// anyCanStop reports whether a breakpoint may stop the fleet. One that is only for some requests counts too:
+// engaging takes up to seconds, which a request would have to wait out on a running clock.
+func (c *Clock) anyCanStop() bool {
 	for _, intent := range c.Orders.Get().Intents.ByID {
 		if intent.CanStop() {
-			gated[intent.GateKey()] = true
+			return true
 		}
 	}
-	return gated[0] || len(gated) > token.MaxGated/2 // a gate also has the keys of breakpoints that are being set
+	return false
 }
 
 // AreStopsOff reports whether something keeps hits from stopping the fleet, or would.
 func (c *Clock) AreStopsOff(status pacer.Status) bool {
 	isBlocked := status.Phase == pacer.Recovering || len(status.Silent)+len(status.Unaligned)+len(c.Unjoined()) > 0
-	return isBlocked || !status.Engaged && c.isAlwaysNeeded()
+	return isBlocked || !status.Engaged && c.anyCanStop()
 }
 
 // NeedStops keeps the horizon engaged until done is called.

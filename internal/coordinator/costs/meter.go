@@ -14,7 +14,6 @@ import (
 	"lull.example/lull/internal/horizon"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/token"
 )
 
 // A Meter watches the clock's lag grow, and charges each growth to whatever stood at the time. It is safe for concurrent use.
@@ -143,13 +142,8 @@ func (m *Meter) brakeOf(id pacer.HostID) Shares {
 // waiting returns the breakpoints that keep the horizon engaged. Any one of them would, so they share its cost equally.
 func (m *Meter) waiting() Shares {
 	shares := Shares{}
-	var entered []token.GateKey
-	for _, link := range m.Hosts.Connected() {
-		entered = append(entered, m.Hosts.InventoryOf(link).Entered...)
-	}
 	for id, intent := range m.Orders.Get().Intents.ByID {
-		key := intent.GateKey()
-		if intent.CanStop() && (key == 0 || slices.Contains(entered, key)) {
+		if intent.CanStop() {
 			shares[api.Cause{Kind: api.CauseWaiting, User: intent.Owner, Breakpoint: id}] = 1
 		}
 	}

@@ -142,9 +142,6 @@ func (h *Host) SetBusy(busy bool) { h.do(func() { h.core.SetBusy(busy) }) }
 // SetCrowded says whether the host has next to no CPU time to spare.
 func (h *Host) SetCrowded(crowded bool) { h.do(func() { h.core.SetCrowded(crowded) }) }
 
-// AskForStops asks for the horizon to be engaged, or ends that.
-func (h *Host) AskForStops(on bool) { h.do(func() { h.core.AskForStops(on) }) }
-
 // SetSevered says whether the host has processes on another clock, which turns stops off.
 func (h *Host) SetSevered(severed bool) { h.do(func() { h.core.SetSevered(severed) }) }
 

@@ -211,8 +211,6 @@ func (h *host) apply(s Step) {
 		} else {
 			h.armFor(s)
 		}
-	case Enter:
-		h.enter(s.For)
 	case Brake:
 		h.do(func() { h.core.SetBrake(true) })
 		w.after(s.For, func() { h.do(func() { h.core.SetBrake(false) }) })

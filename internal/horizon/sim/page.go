@@ -11,14 +11,13 @@ import (
 // A page models clock.Page, and checks each curve that is written to it.
 type page struct {
 	*host
-	curve     clock.Curve
-	held      bool
-	pinned    bool
-	heldAt    int64
-	holds     uint32
-	repaid    int64
-	gateOpens int64 // in fleet time
-	written   time.Duration
+	curve   clock.Curve
+	held    bool
+	pinned  bool
+	heldAt  int64
+	holds   uint32
+	repaid  int64
+	written time.Duration
 	// engagedUntil is the curve's HoldUntil or, if a promise refuses holds, the end of its wait at the ceiling.
 	engagedUntil int64
 }
@@ -77,8 +76,6 @@ func (p *page) Update(plan func(real, fleet int64) clock.Curve) {
 }
 
 func (h *host) isEngaged() bool { return h.Real() < h.page.engagedUntil }
-
-func (p *page) CloseGate(until int64) { p.gateOpens = until }
 
 func (p *page) Hold() bool {
 	if p.Real() >= p.curve.HoldUntil {

@@ -49,8 +49,6 @@ type Stub struct {
 	// Source is a word of the stub's code that says where real time comes from. It starts
 	// as RealClockGettime. AskKernel does the same by a system call, with no time-stamp counter.
 	Source, AskKernel uint64
-	// These are words of the page. See Page.CloseGate.
-	Bell, Knock, GateOpens uint64
 
 	ShortPath ShortPath
 }
@@ -144,8 +142,7 @@ func (p *Page) install(proc Process) (Stub, error) {
 		Real: at(linked.realTime), HoldUntil: at(linked.holdUntil), Hold: at(linked.hold), Ring: at(linked.ring),
 		Peek: at(linked.look), RealClockGettime: data.realClockGettime,
 		Source: start + uint64(unsafe.Offsetof(data.realClockGettime)), AskKernel: at(linked.askKernel),
-		Bell: page + uint64(unsafe.Offsetof(p.mem.bell)), Knock: page + uint64(unsafe.Offsetof(p.mem.knock)),
-		GateOpens: page + uint64(unsafe.Offsetof(p.mem.gateOpens)), ShortPath: data.shortPath(),
+		ShortPath: data.shortPath(),
 	}, err
 }
 

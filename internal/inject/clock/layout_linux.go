@@ -61,9 +61,7 @@ type shared struct {
 	listeners uint32 // threads that wait for the bell
 	identity  [32]byte
 	mayPin    uint32 // every stub that maps the page knows slot.pinned
-	_         [4]byte
-	knock     uint64 // see TakeKnock
-	gateOpens int64  // on the monotonic clock; see CloseGate
+	_         [20]byte
 
 	slots [2]struct {
 		slot

@@ -8,7 +8,7 @@ const (
 	// LullUnhooked marks there each line that names a transport which the hooks did not fit.
 	LullUnhooked = "lull has no hooks in "
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 9
+	LullVersion = 10
 	// LullOldestVersion is that of the oldest snapshots. Since then fields have only been added, where there were zeros or at the end of LullCore.
 	LullOldestVersion = 7
 )
@@ -57,7 +57,7 @@ type LullCore struct {
 
 	// Tags is set once a request has come with a tag, or has been picked.
 	Tags uint64
-	Gate LullGate
+	_    [6]uint64 // keeps the next fields where stored snapshots have them
 	// HoldUntil is written by the agent. A reply that is held may wait until this time of the monotonic clock, if that is longer than usual.
 	HoldUntil uint64
 	// Steps has the marks of all those steps, by their low bytes. No other mark means anything.

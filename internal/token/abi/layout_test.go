@@ -13,16 +13,17 @@ import (
 
 // layouts has the hash of the structures in each version. Never change the line of a released one: add one.
 var layouts = map[int]string{
-	5: "7279a9cf617a4ea2",
-	6: "813434f6b727b54f",
-	7: "716a5099dddad206",
-	8: "ffe3f31d6ca0c1c0",
-	9: "897c88c0ce35bc4d",
+	5:  "7279a9cf617a4ea2",
+	6:  "813434f6b727b54f",
+	7:  "716a5099dddad206",
+	8:  "ffe3f31d6ca0c1c0",
+	9:  "897c88c0ce35bc4d",
+	10: "f7579a4215eb8968",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {
 	var structures []string
-	for _, name := range []string{"calls.go", "gate.go", "layout.go", "messages.go", "picks.go", "wire.go"} {
+	for _, name := range []string{"calls.go", "layout.go", "messages.go", "picks.go", "wire.go"} {
 		file, err := parser.ParseFile(token.NewFileSet(), name, nil, 0)
 		if err != nil {
 			t.Fatal(err)

@@ -24,7 +24,6 @@ var lullCore = struct {
 	Awaited:      &lullAwaited,
 	Marked:       &lullMarked,
 	Steps:        &lullSteps,
-	Gate:         LullGate{Keys: &lullGated, Inside: &lullTaggedInside},
 }}
 
 var (

@@ -78,10 +78,7 @@ func LullLabel(in *LullInbound, labels *LullLabels) *LullInbound {
 	if !in.Token.Enters() { // they may be where a header's tag is about to go
 		picks = in.Token.Unpack(lullCore.TagKey)
 	}
-	if tag := labels.Tag(in.Token.Tag); tag != in.Token.Tag {
-		lullNoteTagger(&in.Token, tag)
-		in.Token.Tag = tag
-	}
+	in.Token.Tag = labels.Tag(in.Token.Tag)
 	if !isTraced {
 		return lullWithPicks(in, picks)
 	}
@@ -161,9 +158,6 @@ func lullHandle(gp *g, in *LullInbound) {
 		if lullAwaited[i%LullMaxAwaited] == in.Token.Caller {
 			in.Token.Step = uint8(lullCore.Step)
 		}
-	}
-	if lullCore.Gate.Count != 0 && (in.Token.Tag != 0 || in.ID&LullTraced != 0) {
-		lullAwaitStops(in)
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package waiting tests stopping breakpoints that wait for their requests with the horizon lifted.
+// Package waiting tests stopping breakpoints that wait for their requests.
 package waiting
 
 import (
@@ -111,18 +111,24 @@ func (r relays) awaitFree() {
 	rig.Until(r.T, "the horizon is lifted", func() bool { return !rig.Ask[api.Status](r.ada, "status").Clock.Engaged })
 }
 
-func TestAStopForOnesOwnRequestsEngagesOnlyWhileOneIsInTheFleet(t *testing.T) {
+func TestOnlyAStopForOnesOwnRequestsKeepsTheHorizonEngaged(t *testing.T) {
 	r := startRelays(t)
+	r.ada.Do("break", "front", "main.work", "--mine", "--snapshot")
+	r.awaitFree()
 	if set := rig.Ask[api.Breakpoint](r.ada, "break", "back", "main.work", "--mine"); set.Warning != "" {
 		t.Error("the breakpoint warns:", set.Warning)
 	}
 	for range 2 {
-		r.awaitFree()
+		if clock := rig.Ask[api.Status](r.ada, "status").Clock; !clock.Engaged {
+			t.Errorf("while the stop waits, the clock is %+v", clock)
+		}
 		r.wantDone(send(r.front+"/call", http.Header{token.TagHeader: {"bob"}}))
 		r.wantDone(send(r.front+"/call", traced(1)))
-		r.wantFree()
 		r.wantStop(send(r.front+"/call", fromAda))
 	}
+	r.ada.Do("clear", "2")
+	r.awaitFree()
+	r.wantFree()
 }
 
 func TestATraceStopsTheFleetThoughItEntersAtAServiceThatStartedLater(t *testing.T) {
@@ -132,20 +138,18 @@ func TestATraceStopsTheFleetThoughItEntersAtAServiceThatStartedLater(t *testing.
 	}
 	late := r.launch(r.Hosts[0], "late", r.back)
 	r.ada.Do("clear", "1")
-	r.awaitFree()
 	r.wantDone(send(late+"/call", traced(1)))
-	r.wantFree()
 	r.wantStop(send(late+"/call", traced(3)))
 	var waiting []int
 	rig.Until(t, "the status names a breakpoint that keeps the horizon engaged", func() bool {
 		for _, cost := range rig.Ask[api.Status](r.ada, "status").Costs {
-			if cost.Kind == api.CauseWaiting {
+			if cost.Kind == api.CauseWaiting && cost.Now {
 				waiting = append(waiting, cost.Breakpoint)
 			}
 		}
 		return len(waiting) > 0
 	})
-	if !slices.Equal(waiting, []int{3}) {
+	if slices.Sort(waiting); !slices.Equal(waiting, []int{2, 3}) {
 		t.Errorf("breakpoints %v are charged for the horizon", waiting)
 	}
 }
@@ -160,10 +164,9 @@ func TestARequestThatEnteredBeforeItsBreakpointStopsTheFleet(t *testing.T) {
 	r.wantStop(reply)
 }
 
-// The front service's deadline is shorter than a wait at the gate would be.
-func TestAServiceThatIsKnownToAddATagNeverWaitsAtTheGate(t *testing.T) {
+// The front service's deadline is shorter than the horizon takes to engage.
+func TestAServiceThatAddsATagForTheFirstTimeKeepsItsDeadline(t *testing.T) {
 	r := startRelays(t)
-	r.wantDone(send(r.front+"/call?as=ada", nil))
 	r.ada.Do("break", "back", "main.work", "--mine")
 	time.Sleep(2 * time.Second) // longer than the horizon lingers after a command
 	r.wantStop(send(r.front+"/call?as=ada", nil))
@@ -174,9 +177,8 @@ func TestAServiceThatIsKnownToAddATagNeverWaitsAtTheGate(t *testing.T) {
 func TestARequestIsServedAndCapturedIfStopsCannotBeHad(t *testing.T) {
 	r := startRelays(t)
 	r.ada.Do("break", "back", "main.work", "--mine")
-	r.awaitFree()
 	r.Network.Isolate(r.Hosts[0].Name)
-	r.wantDone(send(r.back+"/work", fromAda)) // it meets a closed gate; if the brake is on, it stops the fleet until that pause lapses
+	r.wantDone(send(r.back+"/work", fromAda)) // it may stop the fleet until that pause lapses
 	rig.Must(r.Until(t.Context(), func(s api.Status) bool { return !s.Clock.Engaged && s.Clock.StopsOff != "" }))
 	r.wantDone(send(r.back+"/work", fromAda))
 	var hits []api.Hit
