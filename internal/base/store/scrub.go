@@ -50,6 +50,21 @@ func (db *DB) snapshot() (s *snapshot, err error) {
 	return s, err
 }
 
+// Scrub checks the whole file, while writes go on. A damaged file is set aside.
+func (db *DB) Scrub() error {
+	var held *snapshot
+	err := db.run(true, func(*fileTables) { // as a writer, so that the meta page stays as it is
+		var err error
+		held, err = db.snapshot()
+		check(err)
+	})
+	if err == nil {
+		err = held.scrub(true)
+	}
+	db.condemn(err)
+	return err
+}
+
 // scrub checks that no page is used twice, that keys are in order, and perhaps every checksum.
 func (s *snapshot) scrub(sealed bool) error {
 	return catch(func() {

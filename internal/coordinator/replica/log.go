@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/hashicorp/raft"
@@ -42,6 +44,10 @@ type logStore struct {
 	db     *store.DB
 	// lostMembers says that the log did not follow the state, which is too old to name the other members.
 	lostMembers bool
+
+	// Raft stores a term before it takes it up, so its term cannot pass highestTerm while raising is held for reading.
+	raising     sync.RWMutex
+	highestTerm atomic.Uint64
 }
 
 // openLog makes the member one of a group.
@@ -174,6 +180,11 @@ func (l *logStore) Get(key []byte) (value []byte, err error) {
 }
 
 func (l *logStore) SetUint64(key []byte, value uint64) error {
+	if string(key) == currentTermKey && value > l.highestTerm.Load() {
+		l.raising.Lock()
+		l.highestTerm.Store(value)
+		l.raising.Unlock()
+	}
 	return l.Set(key, []byte(store.Key(value)))
 }
 

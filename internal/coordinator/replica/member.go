@@ -244,7 +244,7 @@ func (m *Member) startRaft(passed verdict) (*running, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Raft, err = raft.NewRaft(config, m.state, cached, log, snapshots{m}, r.transport)
+	r.Raft, err = raft.NewRaft(config, m.state, cached, &leaseSetter{StableStore: log, config: config}, snapshots{m}, r.transport)
 	if err != nil {
 		return nil, fmt.Errorf("cannot start the replicated log: %w", err)
 	}

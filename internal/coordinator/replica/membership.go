@@ -141,7 +141,8 @@ func (t *Term) Addresses() []string { return t.member.expected() }
 // Coordinators describes the members. It asks again those that were ready, since one may have restarted a moment ago.
 func (t *Term) Coordinators(ctx context.Context) (all []api.Coordinator) {
 	m := t.member
-	voting := voters(m.state.position().Members)
+	at := m.state.position()
+	voting := voters(at.Members)
 	m.mu.Lock()
 	voting = slices.DeleteFunc(voting, func(address string) bool { return !m.answers[address].Running })
 	m.mu.Unlock()
@@ -149,8 +150,8 @@ func (t *Term) Coordinators(ctx context.Context) (all []api.Coordinator) {
 	defer cancel()
 	answers := m.poll(ctx, voting)
 	for _, address := range m.expected() {
-		leads := address == m.config.Address
-		all = append(all, api.Coordinator{Address: address, Leader: leads, Ready: leads || answers[address].Running})
+		leads, a := address == m.config.Address, answers[address]
+		all = append(all, api.Coordinator{Address: address, Leader: leads, Ready: leads || a.Running && a.Applied >= at.MembersIndex})
 	}
 	return all
 }

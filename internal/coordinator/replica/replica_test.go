@@ -42,6 +42,7 @@ type node struct {
 	dir, address string
 	seeds        []string
 	cut          atomic.Bool
+	meddler      atomic.Pointer[meddler]
 	member       atomic.Pointer[Member]
 	routes       atomic.Pointer[http.ServeMux]
 	stop         func()
@@ -85,6 +86,10 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if strings.HasSuffix(r.URL.Path, "members/take-over") {
 		n.handovers.Add(1)
+	}
+	if meddle := n.meddler.Load(); meddle != nil {
+		(*meddle)(w, r, routes)
+		return
 	}
 	routes.ServeHTTP(w, r)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/hashicorp/raft"
@@ -92,6 +93,8 @@ func (s *sink) Close() error {
 	}
 	defer s.draft.Close()
 	arrived := s.member.state.file().Path() + ".new"
+	_ = os.Remove(arrived) // left by an attempt that was killed
+	defer os.Remove(arrived)
 	err := s.draft.Commit(arrived)
 	if err == nil {
 		err = s.member.install(arrived)

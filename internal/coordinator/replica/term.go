@@ -208,18 +208,6 @@ func (t *Term) await(call func() error) error {
 	return ErrDeposed
 }
 
-// Verify fails unless a majority still follows this leader. After it, the state has all that was confirmed before it.
-func (t *Term) Verify() error {
-	if t.raft == nil {
-		return nil
-	}
-	err := t.await(func() error { return t.raft.VerifyLeader().Error() })
-	if err == nil && !t.raft.leadsIn(t.number) {
-		err = ErrDeposed
-	}
-	return err
-}
-
 // IsAlone reports whether the term's commits are on one disk only.
 func (t *Term) IsAlone() bool { return t.member.Voters() == 1 }
 

@@ -87,10 +87,9 @@ func (t *transport) deliver(ctx context.Context, request any, data io.Reader) (a
 		return nil, err
 	}
 	done := make(chan raft.RPCResponse, 1)
+	t.vouchForCandidate(request)
 	call := raft.RPC{Command: request, Reader: data, RespChan: done}
-	if isHeartbeat(request) { // it must not wait behind a write
-		(*t.heartbeat.Load())(call)
-	} else {
+	if !t.takeHeartbeat(call) {
 		select {
 		case t.calls <- call:
 		case <-ctx.Done():
@@ -103,6 +102,39 @@ func (t *transport) deliver(ctx context.Context, request any, data io.Reader) (a
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// vouchForCandidate lets a candidate be judged by its log alone. Raft refuses one that has no vote in this member's configuration,
+// which may lack the very entry that gave it one. Raft uses the id only for that test, and votes by the address.
+func (t *transport) vouchForCandidate(request any) {
+	var header *raft.RPCHeader
+	switch r := request.(type) {
+	case *raft.RequestVoteRequest:
+		header = &r.RPCHeader
+	case *raft.RequestPreVoteRequest:
+		header = &r.RPCHeader
+	default:
+		return
+	}
+	if voting := voters(t.member.configuration()); len(voting) > 0 {
+		header.ID = []byte(voting[0])
+	}
+}
+
+// takeHeartbeat answers a heartbeat beside Raft's main loop, so that it waits behind no write. It leaves to that loop any that changes
+// the term: a leader could otherwise store its own entry under the next leader's term (hashicorp/raft#695).
+func (t *transport) takeHeartbeat(call raft.RPC) (taken bool) {
+	if !isHeartbeat(call.Command) {
+		return false
+	}
+	r, log, term := t.member.raft.Load(), t.member.log.Load(), call.Command.(*raft.AppendEntriesRequest).Term
+	log.raising.RLock()
+	defer log.raising.RUnlock()
+	if r.State() != raft.Follower || r.CurrentTerm() != term || log.highestTerm.Load() != term {
+		return false
+	}
+	(*t.heartbeat.Load())(call)
+	return true
 }
 
 func isHeartbeat(request any) bool {
@@ -181,6 +213,9 @@ func (t *transport) InstallSnapshot(_ raft.ServerID, to raft.ServerAddress, requ
 	for retried := err; retried != nil && t.member.replicatesTo(to, request.Term); retried = send(t, sendPart, to, transferTimeout, part{}, reply) {
 		_ = data.(io.Closer).Close() // or else the file could reuse no page meanwhile
 		notify.Sleep(t.member.ctx, pollPeriod)
+	}
+	if err == nil { // or else a leader with a damaged file would send it for ever
+		err = t.member.state.file().Scrub()
 	}
 	next, buffer := part{Transfer: rand.Uint64()}, make([]byte, partBytes)
 	for err == nil && next.Request == nil {
