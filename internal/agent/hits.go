@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -11,6 +12,7 @@ import (
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/agent/unread"
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/inject/trap"
 )
 
@@ -30,6 +32,7 @@ type hitService struct {
 	ahead       ahead
 	senders     senderCopies
 	retained    retained
+	hasGivenUp  bool  // on the passes that wait, as the host leaves
 	began       int64 // when this agent did, in real time
 }
 
@@ -58,7 +61,10 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit, visits *sync.Wait
 	if id == members.OwnTrap {
 		intent, known = members.OwnTrapIntent, true
 	}
-	if !known || hit.Marks&trap.Settled != 0 {
+	if isSettled := hit.Marks&trap.Settled != 0; !known || isSettled {
+		if !isSettled && a.orders.Get().Intents.Knows(id) { // or else it is another fleet's
+			a.losses.GiveUp(id, sourceOf(m), 1, api.ClearedLongAgo)
+		}
 		m.Traps.Release(hit)
 		a.settle(m, hit)
 		return
@@ -99,12 +105,20 @@ func hitID(m *members.Member, hit trap.Hit) string {
 
 // flushHits waits until the coordinator has every hit so far of some breakpoints.
 func (a *hitService) flushHits(ctx context.Context, match func(breakpoint int) bool) {
+	disarmed := slices.DeleteFunc(a.orders.LongCleared(), a.isArmed)
 	a.scanRings()
-	a.countLastFaults(match)
+	a.countLastFaults(func(id int) bool { return match(id) || slices.Contains(disarmed, id) })
 	a.listRuns(true)
+	a.orders.Forget(slices.DeleteFunc(disarmed, func(id int) bool { return a.outbox.Expects(id) || a.losses.Follows(id) }))
 	a.outbox.AwaitExpected(ctx, match)
 	a.counts.AwaitJudged(ctx, match)
 	if !a.outbox.SendsOnlyOthers(match) {
 		a.uplink.AwaitReported(ctx, 0, a.outbox.Newest())
 	}
+}
+
+func (a *hitService) isArmed(breakpoint int) bool {
+	return slices.ContainsFunc(a.members.Living(), func(m *members.Member) bool {
+		return m.Traps != nil && slices.Contains(m.Traps.Armed(), uint32(breakpoint))
+	})
 }

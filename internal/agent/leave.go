@@ -2,7 +2,13 @@ package agent
 
 import (
 	"context"
+	"log/slog"
+	"maps"
 	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/hostapi"
 )
 
 // handOverPatience is how long a host that leaves waits for passes that do not move.
@@ -10,22 +16,39 @@ const handOverPatience = 2 * time.Second
 
 // HandOver has the passes that still wait read and counted, since the host may never return. The rest are listed as undecided.
 func (a sessionHost) HandOver(ctx context.Context) {
-	progress := func() [2]uint64 { return [2]uint64{a.outbox.Newest(), uint64(a.losses.Waiting())} }
-	for ctx.Err() == nil {
-		if before := progress(); a.drain(ctx) || progress() == before {
+	for ctx.Err() == nil && !a.hits.hasGivenUp {
+		version, waiting := a.outbox.Newest(), a.losses.Waiting()
+		if a.drain(ctx) || a.outbox.Newest() == version && maps.Equal(a.losses.Waiting(), waiting) {
 			break
 		}
 	}
-	if a.uplink.Connected() {
-		a.losses.GiveUpWaiting()
-		a.hits.listRuns(true)
-		listing, cancel := context.WithTimeout(ctx, handOverPatience)
-		defer cancel()
-		_ = a.outbox.Flush(listing) // the sums in the inventory still tell of them
+	listing, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverPatience)
+	defer cancel()
+	if !a.hits.hasGivenUp {
+		a.hits.hasGivenUp = true
+		a.giveUpWaiting(listing)
+	}
+	a.hits.listRuns(true)
+	if a.outbox.Flush(listing) == nil && a.uplink.Connected() {
 		a.uplink.AwaitReported(listing, 0, a.outbox.Newest())
 	}
 	a.losses.Flush()
 	a.uplink.InventoryChanged()
+}
+
+// giveUpWaiting lists the passes that still wait as runs. They stay on the disk, so the next agent takes those runs back.
+func (a *agent) giveUpWaiting(ctx context.Context) {
+	for !a.hits.unread.Freeze() && ctx.Err() == nil {
+		notify.Sleep(ctx, time.Millisecond)
+	}
+	a.counts.Freeze()
+	var runs []hostapi.HitRecord
+	for breakpoint, passes := range a.losses.Waiting() {
+		runs = append(runs, a.hits.recordOf(a.losses.NewRun(breakpoint, passes, api.WaitedOnLeavingHost)))
+	}
+	if err := a.outbox.AddUntilRestart(ctx, runs); err != nil {
+		slog.Warn("could not list the passes that still wait on this host", "error", err)
+	}
 }
 
 // drain waits a little, and reports whether no pass is left.
@@ -34,7 +57,7 @@ func (a *agent) drain(ctx context.Context) bool {
 	defer cancel()
 	every := func(int) bool { return true }
 	a.hits.flushHits(ctx, every)
-	_ = a.outbox.PassesChanged.Until(ctx, func() bool { return a.losses.Waiting() == 0 })
+	_ = a.outbox.PassesChanged.Until(ctx, func() bool { return len(a.losses.Waiting()) == 0 })
 	a.hits.flushHits(ctx, every)
 	return ctx.Err() == nil
 }

@@ -7,7 +7,6 @@ import (
 	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/parked"
-	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
@@ -73,7 +72,7 @@ func (a *hitService) retainAgain(t *parked.Thread) bool {
 		p.queue, p.waits = losses.Unread, func() bool { return a.unread.Has(id) }
 	} else {
 		kind, write := a.outbox.WriteOf(id)
-		if !onlyHostStores(kind) {
+		if !hitlog.OnlyHostStores(kind) {
 			return false
 		}
 		p.write = losses.Span{First: write.Number, Last: write}
@@ -105,14 +104,9 @@ func (a *hitService) listRead(ctx context.Context, records []hostapi.HitRecord, 
 	return nil
 }
 
-// onlyHostStores is false for stops and snapshots, which the coordinator stores as it hears of them.
-func onlyHostStores(kind api.HitKind) bool {
-	return kind == api.HitCapture || kind == api.HitLog || kind == api.HitUndecided
-}
-
 // isOnlyCopy reports whether the loss of the host's disk would take a listed pass for good. A run is also in the run folder.
 func isOnlyCopy(record *hostapi.HitRecord) bool {
-	return record.Passes == 0 && onlyHostStores(record.Kind) && !record.WasStoredAsNumbered() && record.Verdict != hitlog.Unmet
+	return record.Passes == 0 && record.IsFirstStoredByHost()
 }
 
 // Written implements outbox.Watcher.

@@ -31,15 +31,19 @@ func (a *hitService) listRuns(all bool) {
 		a.losses.ForgetListedRuns()
 	}
 	for _, run := range a.losses.RunsToList(all) {
-		intent, _ := a.orders.Intent(run.Breakpoint) // a run is listed even if its breakpoint is long forgotten
 		a.outbox.Expect(run.Breakpoint)
-		a.outbox.Add(hostapi.HitRecord{Hit: api.Hit{
-			ID: run.ID, Breakpoint: run.Breakpoint, Owner: intent.Owner, Kind: api.HitUndecided,
-			Process: run.Process, Group: run.Group, Host: a.uplink.HostName(),
-			File: intent.File, Line: intent.Line, Function: intent.Function,
-			Time: run.First, Until: run.Last, Passes: run.Passes, Note: run.Reason,
-		}}, func() {})
+		a.outbox.Add(a.recordOf(run), func() {})
 	}
+}
+
+func (a *hitService) recordOf(run losses.Run) hostapi.HitRecord {
+	intent, _ := a.orders.Intent(run.Breakpoint) // a run is listed even if its breakpoint is long forgotten
+	return hostapi.HitRecord{Hit: api.Hit{
+		ID: run.ID, Breakpoint: run.Breakpoint, Owner: intent.Owner, Kind: api.HitUndecided,
+		Process: run.Process, Group: run.Group, Host: a.uplink.HostName(),
+		File: intent.File, Line: intent.Line, Function: intent.Function,
+		Time: run.First, Until: run.Last, Passes: run.Passes, Note: run.Reason,
+	}}
 }
 
 func sourceOf(m *members.Member) losses.Source {

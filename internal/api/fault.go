@@ -18,6 +18,8 @@ const (
 	WaitedOnLostDisk    = "they waited on a disk that was lost"
 	AtMostOnLostDisk    = "at most that many waited on a disk that was lost, and some of them may be listed"
 	WaitedOnLeavingHost = "they still waited on a host as it left"
+	LogWasFull          = "they were hits, but their host's log was full before the coordinator had them"
+	ClearedLongAgo      = "their breakpoint had been cleared so long before that their host had forgotten it"
 	TooManyWaited       = "a million passes were already waiting to be counted"
 	CountedTooLate      = "they waited for so long that their numbers in the hit count were forgotten"
 	NotRecorded         = "their process could not record them, as its ring was full or its seccomp filter forbade it"

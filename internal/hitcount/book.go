@@ -33,6 +33,7 @@ type Book struct {
 // An Entry is what a Book knows of one Counter.
 type Entry struct {
 	Host    string `json:"host"`
+	Memory  Memory `json:"memory,omitzero"`
 	Through uint64 `json:"through"` // its passes up to this one have been dealt with
 	Limit   uint64 `json:"limit"`   // and those up to this one are its share
 	Share   Span   `json:"share,omitzero"`
@@ -44,6 +45,17 @@ type Entry struct {
 	Ended bool `json:"ended,omitempty"`
 	// Latest is Unheard, as format 3 stored it.
 	Latest Span `json:"latest,omitzero"`
+}
+
+// A Memory names the shared memory that has a host's counters. They go with it. It is zero if unknown.
+type Memory struct {
+	Boot  string `json:"boot"`
+	Inode uint64 `json:"inode"`
+}
+
+// Replaces reports whether m is known to be another than an earlier one.
+func (m Memory) Replaces(earlier Memory) bool {
+	return m.Inode != 0 && earlier.Inode != 0 && m != earlier
 }
 
 // keptMet bounds an Entry.

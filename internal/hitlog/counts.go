@@ -1,6 +1,7 @@
 package hitlog
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -53,6 +54,15 @@ type Tally struct {
 	Storing int `json:"storing,omitempty"`
 	// Undecided passes are in none of the other counts.
 	Undecided int `json:"undecided,omitempty"`
+	// Left and Dropped are how many of those are in runs for api.WaitedOnLeavingHost and api.LogWasFull.
+	Left    int `json:"left,omitempty"`
+	Dropped int `json:"dropped,omitempty"`
+}
+
+// GivenUp sums up the runs that are in no host's sums.
+func (t Tally) GivenUp() []api.Fault {
+	all := []api.Fault{{Reason: api.WaitedOnLeavingHost, Passes: t.Left}, {Reason: api.LogWasFull, Passes: t.Dropped}}
+	return slices.DeleteFunc(all, func(fault api.Fault) bool { return fault.Passes <= 0 })
 }
 
 // Kept is how many hits have a place under --times. One that was let go gives its place back.
@@ -61,7 +71,10 @@ func (t Tally) Kept() int { return t.Hits - t.LetGo }
 // add counts a record once more, or once less.
 func (t *Tally) add(record *Record, times int) {
 	if record.Kind == api.HitUndecided {
-		t.Undecided += times * max(1, record.Passes)
+		passes := times * max(1, record.Passes) * count(record.Verdict != Unmet)
+		t.Undecided += passes
+		t.Left += passes * count(record.Note == api.WaitedOnLeavingHost)
+		t.Dropped += passes * count(record.Note == api.LogWasFull)
 		return
 	}
 	t.Passes += times

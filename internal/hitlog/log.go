@@ -43,7 +43,10 @@ type Log struct {
 
 // Add writes readings in this run, and returns those that are of new hits.
 func (l *Log) Add(tx *store.Tx, host string, records ...Record) (added []Record) {
-	change := l.begin(tx)
+	return l.addIn(l.begin(tx), host, records)
+}
+
+func (l *Log) addIn(change *change, host string, records []Record) (added []Record) {
 	for len(records) > 0 {
 		bundle, taken := packFirst(records)
 		if bundle != nil {
@@ -139,6 +142,7 @@ type change struct {
 	touched map[string]bool
 	written map[string]Stamp // the last write of this run, by host
 	added   Added
+	dropped func(*Record, []Stamp) // may be nil; see Watched
 }
 
 func (l *Log) begin(tx *store.Tx) *change {

@@ -43,7 +43,7 @@ func Migration(limits Limits, byHost bool) store.Migration {
 			return slices.Contains(oldTables, table) || strings.HasPrefix(table, oldPassesPrefix)
 		},
 		Run: func(old *store.Tx, db *store.DB) error {
-			log := Log{limits, NewRun()}
+			log := Log{Limits: limits, Run: NewRun()}
 			size := func(record Record) int { return len(record.Stack) + len(record.Message) }
 			err := store.InBatches(db, oldRecords(old), size, func(tx *store.Tx, records []Record) {
 				change := log.begin(tx)

@@ -120,7 +120,7 @@ func (c *change) dropOldest(index uint64, owner string, most int) int {
 		c.drop(index, e)
 		return 1
 	}
-	return c.dropMembers(spanOf(index, e), func(m member) bool {
+	return c.evictMembers(spanOf(index, e), func(m member) bool {
 		goes := most > 0 && e.Bundle.Shapes[m.shape].Owner == owner
 		most -= count(goes)
 		return goes
@@ -142,7 +142,7 @@ func (c *change) dropUnread(largest *usage, needed int) int {
 		return 1
 	}
 	goes, isShared := c.withPeers(s, largest)
-	return c.dropMembers(s, func(m member) bool {
+	return c.evictMembers(s, func(m member) bool {
 		needed -= count(goes[m.shape])
 		return goes[m.shape] && (needed >= 0 || isShared)
 	})
@@ -187,8 +187,30 @@ func (c *change) withPeers(s *span, largest *usage) (picked []bool, hasPeers boo
 	return picked, hasPeers
 }
 
+// evictMembers is dropMembers for hits that leave the log.
+func (c *change) evictMembers(s *span, picks func(member) bool) int {
+	return c.dropMembers(s, func(m member) bool {
+		goes := picks(m)
+		if goes && c.dropped != nil {
+			c.noteDropped(s.at(s.first + m.place))
+		}
+		return goes
+	})
+}
+
+func (c *change) noteDropped(e entry) {
+	stamps := make([]Stamp, len(e.Writes))
+	for i, w := range e.Writes {
+		stamps[i] = w.Stamp
+	}
+	c.dropped(&e.Record, stamps)
+}
+
 // drop removes a hit. The versions still count its writes, so no other copy sends it again.
 func (c *change) drop(index uint64, e entry) {
+	if c.dropped != nil {
+		c.noteDropped(e)
+	}
 	c.unlink(index, &e)
 	for _, w := range e.Writes {
 		writes.Delete(c.tx, w.Run.on(w.Host), w.Number)

@@ -44,6 +44,16 @@ func (r *Record) isUnread() bool {
 	return r.Skipped && (r.Kind == api.HitCapture || r.Kind == api.HitLog) && r.Judgement == Judgement{}
 }
 
+// IsFirstStoredByHost is false for stops, snapshots and the hits that the coordinator numbers, which it stores as it hears of them.
+func (r *Record) IsFirstStoredByHost() bool {
+	return OnlyHostStores(r.Kind) && !r.WasStoredAsNumbered() && r.Verdict != Unmet
+}
+
+// OnlyHostStores is the part of IsFirstStoredByHost that a hit's kind decides.
+func OnlyHostStores(kind api.HitKind) bool {
+	return kind == api.HitCapture || kind == api.HitLog || kind == api.HitUndecided
+}
+
 // AsUndecided returns the record of a pass that could not be judged, for a reason.
 func (r Record) AsUndecided(why string) Record {
 	undecided := Record{Hit: r.Hit, Stack: r.Stack, Builds: r.Builds, Revision: r.Revision}

@@ -103,7 +103,11 @@ func (l *Load) Add(record Record) Record {
 
 // Take stores what a message adds, and returns the hits that are new.
 func (l *Log) Take(tx *store.Tx, host string, message Message) (added Added) {
-	change := l.begin(tx)
+	return l.takeIn(l.begin(tx), host, message)
+}
+
+func (l *Log) takeIn(change *change, host string, message Message) (added Added) {
+	tx := change.tx
 	var early []Item
 	for _, part := range message.Parts {
 		have := versions.At(tx, host, uint64(part.Run))

@@ -46,6 +46,8 @@ type Orders interface {
 	Get() *hostapi.Orders
 	// Intent also finds one that has been cleared.
 	Intent(id int) (hostapi.Intent, bool)
+	// KnownIDs returns those that Intent finds.
+	KnownIDs() []int
 }
 
 // Config is what a Table needs of the agent.
@@ -70,6 +72,10 @@ type Config struct {
 type Table struct {
 	config  Config
 	changed notify.Signal // of new verdicts, and of new counts
+	resumed sync.Once
+
+	moving sync.Mutex  // held while passes leave the disk
+	frozen atomic.Bool // see Freeze
 
 	mu     sync.Mutex
 	counts map[int]*count
@@ -100,6 +106,16 @@ type count struct {
 
 // New returns a table with no counts. See Follow.
 func New(config Config) *Table { return &Table{config: config, counts: map[int]*count{}} }
+
+// resume takes up the last agent's counters. Other hosts may wait for their shares, even if their breakpoints have been cleared.
+func (t *Table) resume() {
+	for _, id := range t.config.Orders.KnownIDs() {
+		intent, _ := t.config.Orders.Intent(id)
+		if spec := t.specOf(id, intent); intent.Counts() && t.config.Counters.Has(spec.Key) {
+			_, _ = t.get(spec) // it has been made before
+		}
+	}
+}
 
 // Counters is the file in which members count.
 func (t *Table) Counters() *trap.Counters { return t.config.Counters }
@@ -137,6 +153,7 @@ func (t *Table) all() []*count {
 // Follow makes the counts of the breakpoints that stand, and winds up the others.
 // Those stay while their passes wait, and until the coordinator has their shares back.
 func (t *Table) Follow() {
+	t.resumed.Do(t.resume)
 	standing := map[Spec]bool{}
 	for id, intent := range t.config.Orders.Get().Intents.ByID {
 		if intent.Counts() {

@@ -195,12 +195,7 @@ func (t *Table) Run(ctx context.Context) error {
 	box := t.config.Outbox
 	for ctx.Err() == nil {
 		stored, decided := box.PassesChanged.Next(), t.changed.Next()
-		breakpoints, err := box.Unjudged()
-		moved := false
-		for _, id := range breakpoints {
-			n, failure := box.JudgeOldest(id, t.JudgeStored)
-			moved, err = moved || n > 0, cmp.Or(err, failure)
-		}
+		moved, err := t.moveJudged()
 		switch {
 		case err != nil:
 			notify.Sleep(ctx, outbox.DiskPause)
@@ -216,6 +211,27 @@ func (t *Table) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (t *Table) moveJudged() (moved bool, _ error) {
+	t.moving.Lock()
+	defer t.moving.Unlock()
+	if t.frozen.Load() {
+		return false, nil
+	}
+	breakpoints, err := t.config.Outbox.Unjudged()
+	for _, id := range breakpoints {
+		n, failure := t.config.Outbox.JudgeOldest(id, t.JudgeStored)
+		moved, err = moved || n > 0, cmp.Or(err, failure)
+	}
+	return moved, err
+}
+
+// Freeze leaves the passes that still wait to the next agent.
+func (t *Table) Freeze() {
+	t.moving.Lock()
+	defer t.moving.Unlock()
+	t.frozen.Store(true)
 }
 
 // AwaitJudged waits until no pass of some breakpoints lacks its verdict, or the coordinator is away.

@@ -15,6 +15,7 @@ import (
 type noOrders struct{}
 
 func (noOrders) Get() *hostapi.Orders              { return new(hostapi.Orders) }
+func (noOrders) KnownIDs() []int                   { return nil }
 func (noOrders) Intent(int) (hostapi.Intent, bool) { return hostapi.Intent{}, false }
 
 func TestClearedCounterStaysWhileItsStopIsHeld(t *testing.T) {

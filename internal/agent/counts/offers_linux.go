@@ -45,6 +45,9 @@ func (c *count) withdraw(id string) {
 
 // firstOffers returns the passes that go with a report, and whether some must wait for earlier ones.
 func (c *count) firstOffers(r hitcount.Report) (passes []hostapi.WaitingPass, early bool) {
+	if c.table.frozen.Load() {
+		return nil, false
+	}
 	if c.table.config.Unread(c.Breakpoint) {
 		c.sawUnread = time.Now()
 	}

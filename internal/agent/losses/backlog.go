@@ -47,26 +47,15 @@ func (l *Table) NoteBacklog(queue string, now Backlog) {
 	l.saveSoon()
 }
 
-// Waiting counts the passes in all queues.
-func (l *Table) Waiting() (passes int) {
+// Waiting counts the passes in all queues, by breakpoint.
+func (l *Table) Waiting() map[int]int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	passes := map[int]int{}
 	for _, backlog := range l.counts.Backlogs {
-		for _, waiting := range backlog.Waiting {
-			passes += waiting
+		for breakpoint, waiting := range backlog.Waiting {
+			passes[breakpoint] += waiting
 		}
 	}
 	return passes
-}
-
-// GiveUpWaiting tells the owners of the passes that a host takes along.
-func (l *Table) GiveUpWaiting() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, backlog := range l.counts.Backlogs {
-		for breakpoint, waiting := range backlog.Waiting {
-			l.chargeLost(breakpoint, Source{}, waiting, api.WaitedOnLeavingHost)
-		}
-		clear(backlog.Waiting)
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -87,7 +88,7 @@ func (l *Table) Stamp() hostapi.SkipsStamp {
 	return l.savedStamp
 }
 
-// KeepOnly forgets the breakpoints that are not in some orders.
+// KeepOnly forgets the sums of the breakpoints that are not in some orders.
 func (l *Table) KeepOnly(orders hostapi.Orders) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -97,18 +98,24 @@ func (l *Table) KeepOnly(orders hostapi.Orders) {
 	}
 	maps.DeleteFunc(l.counts.ByBreakpoint, gone)
 	maps.DeleteFunc(l.saved, gone)
-	for _, backlog := range l.counts.Backlogs {
-		maps.DeleteFunc(backlog.Waiting, gone)
-	}
-	for _, unsent := range l.counts.Unsent {
-		maps.DeleteFunc(unsent.Hits, gone)
-	}
 	l.forgetFaults(func(id int) bool { return gone(id, 0) })
-	if orders.Fleet != l.counts.Fleet { // a breakpoint that is only cleared still has its runs listed
-		l.counts.Runs = nil
+	if orders.Fleet != l.counts.Fleet { // a breakpoint that is only cleared still has passes to account for
+		for _, backlog := range l.counts.Backlogs {
+			clear(backlog.Waiting)
+		}
+		l.counts.Unsent, l.counts.Runs = nil, nil
 		clear(l.openRuns)
 	}
 	l.counts.Fleet = orders.Fleet
+}
+
+// Follows reports whether some of a breakpoint's passes are in a run, or would be if the disk were lost.
+func (l *Table) Follows(breakpoint int) bool {
+	waits := l.Waiting()[breakpoint] > 0
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return waits || slices.ContainsFunc(l.counts.Runs, func(run *Run) bool { return run.Breakpoint == breakpoint }) ||
+		slices.ContainsFunc(l.counts.Unsent, func(unsent unsentHits) bool { return unsent.Hits[breakpoint] > 0 })
 }
 
 func (l *Table) At(breakpoint int) int {

@@ -54,13 +54,27 @@ func (r *Run) hasEnded(now time.Time) bool {
 func (l *Table) addToRun(key runKey, passes int) {
 	now, fleetNow, run := time.Now(), l.fleetTime(), l.openRuns[key]
 	if run == nil || run.hasEnded(now) {
-		l.counts.LastRun++
-		run = &Run{runKey: key, ID: fmt.Sprintf("%012x-%d", l.counts.Stamp.Epoch>>16, l.counts.LastRun), First: fleetNow}
+		run = &Run{runKey: key, ID: l.nextRunID(), First: fleetNow}
 		l.counts.Runs, l.openRuns[key] = append(l.counts.Runs, run), run
 	}
 	run.Passes, run.Last, run.grew = run.Passes+passes, fleetNow, now
 	l.saveSoon()
 	l.RunsChanged.Broadcast()
+}
+
+func (l *Table) nextRunID() string {
+	l.counts.LastRun++
+	return fmt.Sprintf("%012x-%d", l.counts.Stamp.Epoch>>16, l.counts.LastRun)
+}
+
+// NewRun returns a run that the caller lists. It is in none of the table's sums.
+func (l *Table) NewRun(breakpoint, passes int, reason string) Run {
+	defer l.Flush() // so that the next agent gives its ID to no other
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.saveSoon()
+	now := l.fleetTime()
+	return Run{runKey: runKey{Breakpoint: breakpoint, Reason: reason}, ID: l.nextRunID(), Passes: passes, First: now, Last: now}
 }
 
 // RunsToList returns the runs that have grown, and whose turn has come unless all are wanted. The caller must list them.

@@ -2,6 +2,7 @@
 package orders
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -16,10 +17,14 @@ import (
 	"lull.example/lull/internal/inject/trap"
 )
 
-// keptIntents is how many past breakpoints are remembered, for hits that are read late.
+// keptIntents is how many cleared breakpoints are remembered though their passes are settled. A forked child keeps its traps.
 const keptIntents = 500
 
-var ordersTable = store.Table[hostapi.Orders]("orders")
+var (
+	ordersTable = store.Table[hostapi.Orders]("orders")
+	// clearedLog has knownOrders.Cleared by id, for the passes that wait on the disk through a reboot.
+	clearedLog = store.Log[hostapi.Intent]("cleared-intents")
+)
 
 // A Copy is the agent's copy of the coordinator's orders. It is kept on
 // disk, and also beside the running processes, whose traps and hits must still
@@ -28,11 +33,14 @@ type Copy struct {
 	db      *store.DB
 	dir     members.RunDir
 	current atomic.Pointer[knownOrders]
+	settled atomic.Pointer[[]int] // see Forget
 }
 
 type knownOrders struct {
 	hostapi.Orders
 	Cleared map[int]hostapi.Intent `json:"cleared,omitempty"` // for hits that are read late
+	// LastCleared has the ids of the last keptIntents of those, oldest first.
+	LastCleared []int `json:"last_cleared,omitempty"`
 	// Conditions has those of each breakpoint that has had several. A hit says which it was let through by.
 	Conditions map[int]editions `json:"conditions,omitempty"`
 }
@@ -51,7 +59,12 @@ func Open(db *store.DB, dir members.RunDir) (*Copy, error) {
 		if known = (knownOrders{}); !errors.Is(err, fs.ErrNotExist) {
 			slog.Warn("ignoring a damaged copy of the breakpoints", "error", err)
 		}
-		known.Orders, err = ordersTable.Load(db, "orders")
+		err = db.View(func(tx *store.Tx) {
+			known.Orders, known.Cleared = ordersTable.At(tx, "orders"), map[int]hostapi.Intent{}
+			for id, intent := range clearedLog.After(tx, 0) {
+				known.Cleared[int(id)] = intent
+			}
+		})
 	}
 	copied := &Copy{db: db, dir: dir}
 	copied.current.Store(&known)
@@ -63,20 +76,53 @@ func (o *Copy) Get() *hostapi.Orders { return &o.current.Load().Orders }
 
 // Set replaces the orders. Calls must take turns.
 func (o *Copy) Set(orders hostapi.Orders) {
-	next := knownOrders{orders, map[int]hostapi.Intent{}, map[int]editions{}}
-	if old := o.current.Load(); old.Fleet == orders.Fleet {
-		maps.Copy(next.Cleared, old.Cleared)
-		maps.DeleteFunc(next.Cleared, func(id int, _ hostapi.Intent) bool { return id <= orders.Intents.LastID-keptIntents })
-		maps.Copy(next.Cleared, old.Intents.Without(orders.Intents.IDs()...).ByID)
+	old, next := o.current.Load(), knownOrders{Orders: orders, Cleared: map[int]hostapi.Intent{}, Conditions: map[int]editions{}}
+	if settled := o.settled.Swap(nil); old.Fleet == orders.Fleet {
+		next.followCleared(old, *cmp.Or(settled, new([]int)))
 		next.followConditions(old)
 	}
 	if err := members.WriteJSON(o.dir.OrdersFile(), next); err != nil {
 		slog.Warn("cannot keep a copy of the breakpoints beside the services", "error", err)
 		_ = os.Remove(o.dir.OrdersFile()) // an old copy would win over the disk's
 	}
-	_ = ordersTable.Save(o.db, "orders", orders) // the disk reports its own trouble, and the coordinator has them
+	_ = o.db.Update(func(tx *store.Tx) { next.save(tx, old) }) // the disk reports its own trouble, and the coordinator has them
 	o.current.Store(&next)
 }
+
+func (k *knownOrders) save(tx *store.Tx, old *knownOrders) {
+	ordersTable.Put(tx, "orders", k.Orders)
+	for id := range old.Cleared {
+		if _, stays := k.Cleared[id]; !stays {
+			clearedLog.Delete(tx, uint64(id))
+		}
+	}
+	for id, intent := range k.Cleared {
+		if _, isSaved := old.Cleared[id]; !isSaved {
+			clearedLog.Put(tx, uint64(id), intent)
+		}
+	}
+}
+
+// followCleared remembers the breakpoints that have just gone, and forgets some that are settled.
+func (k *knownOrders) followCleared(old *knownOrders, settled []int) {
+	maps.Copy(k.Cleared, old.Cleared)
+	for _, id := range settled {
+		delete(k.Cleared, id)
+	}
+	gone := old.Intents.Without(k.Intents.IDs()...)
+	maps.Copy(k.Cleared, gone.ByID)
+	last := slices.Concat(old.LastCleared, gone.IDs())
+	k.LastCleared = last[max(0, len(last)-keptIntents):]
+}
+
+// LongCleared returns the cleared breakpoints that are remembered only until their passes are settled.
+func (o *Copy) LongCleared() []int {
+	known := o.current.Load()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(known.Cleared)), func(id int) bool { return slices.Contains(known.LastCleared, id) })
+}
+
+// Forget lets the next change of the orders drop some of those.
+func (o *Copy) Forget(settled []int) { o.settled.Store(&settled) }
 
 // followConditions gives each changed condition the next edition.
 func (k *knownOrders) followConditions(old *knownOrders) {

@@ -37,7 +37,8 @@ type Outbox struct {
 	Watcher Watcher // may be nil; set it before the first write
 
 	db            *store.DB
-	log           hitlog.Log
+	log           hitlog.Watched
+	unlistedSince *hitlog.Versions // what the coordinator had when the disk refused listDropped; only Offer uses it
 	losses        *losses.Table
 	noting        sync.Mutex // see noteBacklog
 	Changed       notify.Signal
@@ -51,6 +52,7 @@ type Outbox struct {
 	added, written uint64          // hits that have joined the queue, and that have reached a disk
 	urgent         uint64          // the last of those added that must not wait for others
 	rationed       rationed
+	dropped        dropped
 	flushing       int               // callers that wait for the queue
 	lastUnread     map[int]time.Time // by breakpoint; see mayGather
 	lastWrite      hitlog.Stamp      // of this run
@@ -75,7 +77,9 @@ type queuedHit struct {
 }
 
 func Open(db *store.DB, lost *losses.Table) (o *Outbox, err error) {
-	o = &Outbox{db: db, losses: lost, log: hitlog.Log{Limits: KeptHits, Run: hitlog.NewRun()}, expected: map[int]int{}, standingIn: map[string]bool{}, version: 1}
+	o = &Outbox{db: db, losses: lost, expected: map[int]int{}, standingIn: map[string]bool{}, version: 1}
+	o.log = hitlog.Watched{Log: hitlog.Log{Limits: KeptHits, Run: hitlog.NewRun()}, Dropped: o.noteDropped}
+	o.dropped.unsaved = map[string]trace{}
 	o.lastUnread, o.unsent = map[int]time.Time{}, map[int]uint64{}
 	o.fleet, err = logNames.Load(db, "fleet")
 	o.noteBacklog()
@@ -90,6 +94,12 @@ func (o *Outbox) locked(do func()) {
 
 // Expect says that add or cancel will follow for a hit.
 func (o *Outbox) Expect(breakpoint int) { o.locked(func() { o.expected[breakpoint]++ }) }
+
+// Expects reports whether some pass of a breakpoint is on its way to a disk.
+func (o *Outbox) Expects(breakpoint int) (some bool) {
+	o.locked(func() { some = o.expected[breakpoint] > 0 })
+	return some
+}
 
 func (o *Outbox) Cancel(breakpoint int) {
 	o.mu.Lock()
@@ -279,7 +289,7 @@ func (o *Outbox) addHits(change func(*store.Tx) []hostapi.HitRecord) error {
 func (o *Outbox) Compared(here, there hitlog.Versions) {
 	o.losses.SettleUnsent(here, there)
 	o.locked(func() {
-		o.delivered = there[o.lastWrite.Run]
+		o.delivered, o.dropped.there = there[o.lastWrite.Run], there
 		maps.DeleteFunc(o.unsent, func(_ int, write uint64) bool { return write <= o.delivered })
 		earlier := maps.Clone(here)
 		delete(earlier, o.lastWrite.Run)
@@ -372,12 +382,14 @@ func (o *Outbox) GiveTo(orders hostapi.Orders) {
 func (o *Outbox) update(change func(*store.Tx)) error {
 	return o.db.Update(func(tx *store.Tx) {
 		if fleet := o.owner(); logNames.At(tx, "fleet") != fleet {
-			o.log.Reset(tx, hitlog.NewRun())
+			o.locked(func() { o.log.Reset(tx, hitlog.NewRun()) })
+			traces.Drop(tx)
 			dropAllPasses(tx)
 			standIns.Drop(tx)
 			logNames.Put(tx, "fleet", fleet)
 		}
 		change(tx)
+		o.saveTraces(tx)
 	})
 }
 
@@ -386,12 +398,18 @@ func (o *Outbox) Offer(fleet string, heard *hitlog.Message) (*hitlog.Message, er
 	if o.owner() != fleet {
 		return nil, nil
 	}
-	return store.Read(o.db, func(tx *store.Tx) *hitlog.Message {
+	offer := func(tx *store.Tx) *hitlog.Message {
 		if logNames.At(tx, "fleet") != fleet { // the next write empties it
 			return &hitlog.Message{}
 		}
-		return new(hitlog.Offer(tx, "", heard))
-	})
+		message := hitlog.Offer(tx, "", heard)
+		explainLostStacks(&message)
+		return &message
+	}
+	if heard == nil { // such a message has no hits
+		return store.Read(o.db, offer)
+	}
+	return o.offerWithDropped(heard.Have, offer)
 }
 
 // Take stores the hits that only the coordinator had.

@@ -1,7 +1,10 @@
 package outbox
 
 import (
+	"context"
+
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -12,6 +15,19 @@ var standIns = store.Table[hostapi.HitRecord]("stand-ins")
 func (o *Outbox) StandIn(record hostapi.HitRecord) error {
 	o.locked(func() { o.standingIn[record.ID] = true })
 	return o.update(func(tx *store.Tx) { standIns.Put(tx, record.ID, record) })
+}
+
+// AddUntilRestart lists runs that the next agent takes back, since it goes on with their passes.
+func (o *Outbox) AddUntilRestart(ctx context.Context, runs []hostapi.HitRecord) error {
+	if len(runs) == 0 {
+		return nil
+	}
+	return o.Move(ctx, runs, func(tx *store.Tx) {
+		for _, run := range runs {
+			run.Verdict = hitlog.Unmet
+			standIns.Put(tx, run.ID, run)
+		}
+	})
 }
 
 // dropStandIns is for hits that are being stored. One that stays does no harm, as the better reading of a hit wins.

@@ -86,6 +86,9 @@ type Queue struct {
 	lanes   lanes
 	failing map[uint64]*pass.Pass // by index, those on which a reader has failed
 
+	listing sync.Mutex // held while copies leave the disk
+	frozen  bool
+
 	mu        sync.Mutex
 	waiting   []entry
 	ids       map[string]bool // of the copies on the disk
@@ -267,6 +270,11 @@ func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
 		return q.config.Retry
 	}
 	lane.answeredIn(time.Since(began))
+	q.listing.Lock()
+	defer q.listing.Unlock()
+	if q.frozen {
+		return q.config.Retry
+	}
 	var hits []hostapi.HitRecord
 	var ended []entry
 	var reports []func()
@@ -306,6 +314,16 @@ func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
 		report()
 	}
 	return wait
+}
+
+// Freeze leaves the copies on the disk to the next agent. It reports false if some are being listed just now.
+func (q *Queue) Freeze() bool {
+	if !q.listing.TryLock() { // a full disk can make that last
+		return false
+	}
+	defer q.listing.Unlock()
+	q.frozen = true
+	return true
 }
 
 // failurePause gives a reader time to get a binary, or a disk time to find room.

@@ -29,6 +29,14 @@ func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *h
 			}
 			return names
 		},
+		Memories: func() map[string]hitcount.Memory {
+			memories, links := map[string]hitcount.Memory{}, table.Latest()
+			roster := orders.Get().Roster // second, since a host's boot is there before its session begins
+			for _, link := range links {
+				memories[link.Name] = hitcount.Memory{Boot: roster.ByID[link.ID].Boot.ID, Inode: link.Memory}
+			}
+			return memories
+		},
 		Sharers: func(breakpoint int) int {
 			intent, hosts := orders.Get().Intents.ByID[breakpoint], map[string]bool{}
 			for _, member := range table.Residents(func(p api.Process) bool { return intent.Covers(p.Group) }) {

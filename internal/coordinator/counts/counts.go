@@ -4,6 +4,7 @@ package counts
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -28,6 +29,8 @@ const (
 // A Fleet answers questions about the rest of the coordinator.
 type Fleet struct {
 	Hosts func() []string
+	// Memories says, by host, where those that have joined keep their counters now.
+	Memories func() map[string]hitcount.Memory
 	// Intent returns a breakpoint, if it stands.
 	Intent func(breakpoint int) (hostapi.Intent, bool)
 	// Sharers is how many hosts run a member of a breakpoint's group.
@@ -43,8 +46,9 @@ type Counts struct {
 	fleet Fleet
 	byID  sync.Map // of *count
 
-	followed   []string    // the hosts at the last FollowRoster
-	hasUnsaved atomic.Bool // some count has been, since then
+	followed   []string                   // the hosts at the last FollowRoster
+	memories   map[string]hitcount.Memory // and theirs
+	hasUnsaved atomic.Bool                // some count has been, since then
 }
 
 // A count is one breakpoint's.
@@ -232,10 +236,11 @@ func (c *Counts) Past(request hostapi.CountRequest) (past hitcount.Past, err err
 
 func always() bool { return true }
 
-// FollowRoster closes the counters of hosts that have left, and saves the counts that the disk has refused. It is for one goroutine.
+// FollowRoster closes the counters of hosts that have left or rebooted, and saves the counts that the disk has refused. It is for one goroutine.
 func (c *Counts) FollowRoster(standing []int) {
 	hosts := slices.Sorted(slices.Values(c.fleet.Hosts()))
-	if !c.hasUnsaved.Swap(false) && slices.Equal(hosts, c.followed) {
+	memories := c.fleet.Memories()
+	if !c.hasUnsaved.Swap(false) && slices.Equal(hosts, c.followed) && maps.Equal(memories, c.memories) {
 		return
 	}
 	for _, breakpoint := range standing {
@@ -244,11 +249,11 @@ func (c *Counts) FollowRoster(standing []int) {
 	var failed bool
 	for _, value := range c.byID.Range {
 		n := value.(*count)
-		isNeeded := func() bool { return n.book == nil || n.unsaved != nil || len(n.leavers(hosts)) > 0 }
+		isNeeded := func() bool { return n.book == nil || n.unsaved != nil || len(n.leavers(hosts, memories)) > 0 }
 		failed = c.write(n, isNeeded) != nil || failed
 	}
 	if !failed {
-		c.followed = hosts
+		c.followed, c.memories = hosts, memories
 	}
 }
 

@@ -23,10 +23,11 @@ import (
 // A fleet has two hosts, and breakpoint 1.
 type fleet struct {
 	*Counts
-	t       *testing.T
-	spec    hostapi.CountRequest
-	hosts   []string
-	sharers int
+	t        *testing.T
+	spec     hostapi.CountRequest
+	hosts    []string
+	memories map[string]hitcount.Memory
+	sharers  int
 }
 
 func newFleet(t *testing.T, condition string, times int) *fleet {
@@ -38,10 +39,11 @@ func newFleet(t *testing.T, condition string, times int) *fleet {
 
 func (f *fleet) start(db *store.DB) {
 	f.Counts = New(db, hits.New(db, func(context.Context, bool) string { return "" }), Fleet{
-		Hosts:   func() []string { return f.hosts },
-		Intent:  func(int) (hostapi.Intent, bool) { return hostapi.Intent{}, true },
-		IsAlone: func() bool { return true },
-		Sharers: func(int) int { return f.sharers },
+		Hosts:    func() []string { return f.hosts },
+		Memories: func() map[string]hitcount.Memory { return f.memories },
+		Intent:   func(int) (hostapi.Intent, bool) { return hostapi.Intent{}, true },
+		IsAlone:  func() bool { return true },
+		Sharers:  func(int) int { return f.sharers },
 	})
 }
 

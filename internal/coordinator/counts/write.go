@@ -17,10 +17,11 @@ import (
 // A write is one change of a count in the database. It serves all calls that wait.
 type write struct {
 	*count
-	tx      *store.Tx
-	calls   []*call
-	roster  []string
-	sharers int
+	tx       *store.Tx
+	calls    []*call
+	roster   []string
+	memories map[string]hitcount.Memory
+	sharers  int
 	// mayLetGo says that a hit can give back its place under --times.
 	mayLetGo bool
 	keeps    bool // its hits are snapshots
@@ -57,7 +58,7 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 	w := &write{count: n, touched: map[uint64]bool{}, listed: map[string]promise{}}
 	var test hitcount.Test
 	n.locked(func() { w.calls, test = slices.Collect(maps.Values(n.calls)), n.test })
-	w.roster = c.fleet.Hosts() // after the calls, so that it has their hosts
+	w.roster, w.memories = c.fleet.Hosts(), c.fleet.Memories() // after the calls, so that it has their hosts
 	intent, stands := c.fleet.Intent(n.breakpoint)
 	w.mayLetGo, w.keeps = intent.Stops() || intent.Keeps(), intent.Keeps()
 	if stands && slices.ContainsFunc(w.calls, func(c *call) bool { return c.WantsShare }) {
@@ -120,11 +121,11 @@ func (w *write) entry(epoch uint64) *hitcount.Entry {
 	return w.book.Hosts[epoch]
 }
 
-// leavers returns the open counters whose hosts are not among some.
-func (n *count) leavers(roster []string) (epochs []uint64) {
+// leavers returns the open counters whose hosts are not among some, or have lost the memory that had them.
+func (n *count) leavers(roster []string, memories map[string]hitcount.Memory) (epochs []uint64) {
 	present := setOf(roster)
 	for epoch, e := range n.book.Hosts {
-		if !present[e.Host] && !e.Closed {
+		if !e.Closed && (!present[e.Host] || memories[e.Host].Replaces(e.Memory)) {
 			epochs = append(epochs, epoch)
 		}
 	}
@@ -163,7 +164,7 @@ func (w *write) keepPromises() {
 }
 
 func (w *write) run() {
-	for _, epoch := range w.leavers(w.roster) {
+	for _, epoch := range w.leavers(w.roster, w.memories) {
 		w.close(epoch)
 	}
 	present := setOf(w.roster)
@@ -203,6 +204,7 @@ func (w *write) note(c *call) {
 		}
 	}
 	w.book.Note(c.host, c.Report)
+	w.book.Hosts[epoch].Memory = w.memories[c.host]
 	if wasClosed && !known.Closed {
 		hitlog.ReopenCounter(w.tx, w.breakpoint, epoch)
 	}

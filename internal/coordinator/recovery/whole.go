@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lull.example/lull/internal/base/store"
@@ -66,7 +67,7 @@ func (s *Service) isSilent(id int) bool {
 	if link == nil {
 		return time.Since(s.Began) >= rejoinTime
 	}
-	return link.IsSilent()
+	return link.IsSilent() || !s.Hosts.IsConnected(id)
 }
 
 func (s *Service) silentHosts() (names []string) {
@@ -125,8 +126,21 @@ func (s *Service) NotesOnHits() (notes []string) {
 		notes = append(notes, "host "+hosts.NameSome(silent)+" is silent, so its newest hits are not listed yet")
 	}
 	losses, _ := store.Read(s.DB, roster.RecentLosses) // the disk reports its own trouble
-	for _, loss := range losses {
-		notes = append(notes, fmt.Sprintf("host %s was lost by %s, with any hits that it had yet to send", loss.Host, loss.At.UTC().Format(time.DateTime+" MST")))
+	return append(notes, notesOnLosses(losses)...)
+}
+
+// notesOnLosses names every lost host. The last few have a note each, and the earlier ones share one.
+func notesOnLosses(losses []roster.Loss) (notes []string) {
+	const apart = 3
+	for len(losses) > 0 {
+		together := losses[:max(1, len(losses)-apart)]
+		var names []string
+		for _, loss := range together {
+			names = append(names, loss.Host)
+		}
+		by := together[len(together)-1].At.UTC().Format(time.DateTime + " MST")
+		notes = append(notes, fmt.Sprintf("host %s was lost by %s, with any hits that it had yet to send", strings.Join(names, ", "), by))
+		losses = losses[len(together):]
 	}
 	return notes
 }

@@ -171,7 +171,7 @@ func (r *Roster) drop(s silence, why string, hasEnded bool) bool {
 		return false
 	}
 	slog.Info("a host is gone, and leaves the fleet", "host", s.member.Name, "evidence", why)
-	r.noteLoss(s.link)
+	r.noteLoss(s.member.Name)
 	if s.link != nil && (hasEnded || !r.config.UnreachableIsGone) { // that option takes silence for proof
 		r.config.Hosts.NoteIdle(s.link)
 	}

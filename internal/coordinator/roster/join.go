@@ -99,7 +99,7 @@ func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, addres
 	r.naming.Lock()
 	defer r.naming.Unlock()
 	mayLack := r.mayLackHosts()
-	rebooted := rival != nil && r.config.Orders.Get().Roster.ByID[rival.ID].Boot != request.Boot
+	r.noteReturn(name, request)
 	r.Change(func(orders *hostapi.Orders) {
 		link.Name, link.ID = name, hostID(orders.Roster, name)
 		switch {
@@ -118,9 +118,6 @@ func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, addres
 	if err != nil {
 		link.End()
 		return nil, err
-	}
-	if rival != nil && link.Memory != 0 && rival.Memory != 0 && link.Memory != rival.Memory || rebooted {
-		r.noteLoss(rival)
 	}
 	r.config.Hosts.Add(link, request.Inventory)
 	r.config.Clock.Join(hostapi.ClockID(link.ID), address)

@@ -5,18 +5,22 @@ import (
 	"time"
 
 	"lull.example/lull/internal/base/store"
-	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/hostapi"
 )
 
-// Lists of hits name the last few hosts that were lost, for as long as a breakpoint usually lasts.
-const keptLosses, lossLife = 3, 4 * time.Hour
+// Lists of hits name each host that was lost, for as long as a breakpoint usually lasts.
+const lossLife = 4 * time.Hour
 
-var lossesTable = store.Table[[]Loss]("lost-hosts")
+var (
+	lossesTable = store.Table[[]Loss]("lost-hosts")
+	// memories has each host's last hostapi.JoinRequest.Memory, so that a new leader can tell that it has changed.
+	memories = store.Table[uint64]("host-memories")
+)
 
-// A Loss is a host that lost power, or was dropped, while breakpoints were armed on it.
+// A Loss is a host that lost power, or was dropped, and so may have taken hits along.
 type Loss struct {
 	Host string    `json:"host"`
-	At   time.Time `json:"at"` // when the coordinator learnt of it
+	At   time.Time `json:"at"` // when the coordinator last learnt of it
 }
 
 // RecentLosses returns them, oldest first.
@@ -24,21 +28,39 @@ func RecentLosses(tx *store.Tx) []Loss {
 	return slices.DeleteFunc(lossesTable.At(tx, "recent"), func(loss Loss) bool { return time.Since(loss.At) > lossLife })
 }
 
-// noteLoss is for a session whose host will never send what it had in memory. It may be nil.
-func (r *Roster) noteLoss(link *hosts.Link) {
-	if link == nil {
+// noteLoss is for a host that will never send what it had in memory. Call it before the roster changes, so that
+// no leader finds that change without the loss. What the host last reported proves nothing: hits outlive their
+// processes and their breakpoints, and a host that is cut off still arms new members.
+func (r *Roster) noteLoss(host string) {
+	if r.config.Orders.Get().Intents.IsBlank() {
 		return
 	}
-	var wasArmed bool
-	for _, arming := range r.config.Hosts.InventoryOf(link).Arming {
-		wasArmed = wasArmed || arming.Armed > 0
+	loss := Loss{host, time.Now()}
+	r.post(func(tx *store.Tx) {
+		others := slices.DeleteFunc(RecentLosses(tx), func(other Loss) bool { return other.Host == host })
+		lossesTable.Put(tx, "recent", append(others, loss))
+	})
+}
+
+// noteReturn notes a loss if a host joins with another boot or other shared memory than it had.
+func (r *Roster) noteReturn(host string, request hostapi.JoinRequest) {
+	roster := r.config.Orders.Get().Roster
+	member, isListed := roster.ByID[hostID(roster, host)]
+	memory, _ := memories.Load(r.config.DB, host) // the disk reports its own trouble
+	hasRebooted := member.Boot.ID != "" && member.Boot != request.Boot
+	hasNewMemory := request.Memory != 0 && request.Memory != memory
+	if isListed && (hasRebooted || hasNewMemory && memory != 0) {
+		r.noteLoss(host)
 	}
-	if !wasArmed {
-		return
+	if hasNewMemory {
+		r.post(func(tx *store.Tx) { memories.Put(tx, host, request.Memory) })
 	}
-	loss := Loss{link.Name, time.Now()}
-	r.config.DB.Post(func(tx *store.Tx) {
-		all := RecentLosses(tx)
-		lossesTable.Put(tx, "recent", append(all[max(0, len(all)+1-keptLosses):], loss))
-	}, func(error) {}) // the disk reports its own trouble
+}
+
+func (r *Roster) forgetMemory(host string) {
+	r.post(func(tx *store.Tx) { memories.Delete(tx, host) })
+}
+
+func (r *Roster) post(change func(*store.Tx)) {
+	r.config.DB.Post(change, func(error) {}) // the disk reports its own trouble
 }

@@ -160,6 +160,7 @@ func (r *Roster) change(edit func(*hostapi.Orders)) (before, after *intents.Orde
 			r.config.Clock.Forget(hostapi.ClockID(id))
 			r.config.Hosts.Remove(id)
 			r.config.Hits.Forget(member.Name)
+			r.forgetMemory(member.Name)
 		}
 	}
 	for id, member := range after.Roster.ByID {
@@ -224,7 +225,7 @@ func (r *Roster) Forget(ctx context.Context, request api.NameRequest) (api.None,
 	if link := r.config.Hosts.Link(id); link != nil && r.answers(ctx, link) {
 		return api.None{}, rpc.Errorf(rpc.Conflict, "host %s still answers, and would join again; stop its agent first", request.Name)
 	}
-	r.noteLoss(r.config.Hosts.Link(id))
+	r.noteLoss(request.Name)
 	r.removeHost(id)
 	r.config.Audit(r.config.Caller(ctx).Name, "forget", request.Name)
 	return api.None{}, nil

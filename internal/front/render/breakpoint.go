@@ -94,7 +94,7 @@ func Fault(fault api.Fault) string {
 		passes = "1 pass"
 	}
 	switch fault.Reason {
-	case api.WaitedOnLostDisk, api.AtMostOnLostDisk, api.WaitedOnLeavingHost, api.NotRecorded, api.TooManyWaited, api.CountedTooLate:
+	case api.WaitedOnLostDisk, api.AtMostOnLostDisk, api.WaitedOnLeavingHost, api.NotRecorded, api.TooManyWaited, api.CountedTooLate, api.LogWasFull:
 		return fmt.Sprintf("it gave up %s: %s", passes, fault.Reason)
 	case api.MayBeFreed:
 		return fmt.Sprintf("it ruled out %s, but %s", passes, fault.Reason)

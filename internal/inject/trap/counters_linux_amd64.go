@@ -71,6 +71,13 @@ func (c *Counters) Get(key uint64) (*Counter, error) {
 	return &Counter{&c.slots[n].counter, uint64(int64(n) * counterBytes)}, nil
 }
 
+// Has reports whether Get would go on with a counter that is there.
+func (c *Counters) Has(key uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.find(key) < c.made
+}
+
 func (c *Counters) find(key uint64) (n int) {
 	for n < c.made && c.slots[n].key.Load() != key {
 		n++
