@@ -22,6 +22,10 @@ func (c *coordinator) startClock(tightestTimeout time.Duration, stepWallClock bo
 	if err != nil {
 		return err
 	}
+	declined, err := catchUpTable.Load(c.db, "declined")
+	if err != nil {
+		return err
+	}
 	datagrams, err := c.member.port.CopyDatagrams()
 	if err != nil {
 		return err
@@ -36,7 +40,7 @@ func (c *coordinator) startClock(tightestTimeout time.Duration, stepWallClock bo
 		StepWallClock: stepWallClock,
 		Log:           slog.Default(),
 	})
-	if err == nil {
+	if err == nil && (catchingUp || declined) {
 		c.clock.CatchUp(catchingUp)
 	}
 	return err
@@ -45,7 +49,7 @@ func (c *coordinator) startClock(tightestTimeout time.Duration, stepWallClock bo
 // followClock passes each change of the clock's state on to the floor.
 func (c *coordinator) followClock(ctx context.Context) {
 	var epoch uint64
-	var catchingUp bool
+	var catchingUp, declined bool
 	_, _ = c.clock.Until(ctx, func(status pacer.Status) bool {
 		event := floor.Clock{Status: status}
 		if !status.Engaged {
@@ -55,11 +59,12 @@ func (c *coordinator) followClock(ctx context.Context) {
 		c.metrics.Observe(status)
 		c.costs.Sample(ctx)
 		c.clock.UpdateDemand(0)                                       // a host may have come or gone
-		if status.Epoch != epoch || status.CatchingUp != catchingUp { // the epoch rises if the hosts know a later one
-			epoch, catchingUp = status.Epoch, status.CatchingUp
+		if status.Epoch != epoch || status.CatchingUp != catchingUp || status.Declined != declined { // the epoch rises if the hosts know a later one
+			epoch, catchingUp, declined = status.Epoch, status.CatchingUp, status.Declined
 			c.db.Post(func(tx *store.Tx) {
 				clock.Epochs.Put(tx, clock.EpochKey, status.Epoch)
 				catchUpTable.Put(tx, "on", status.CatchingUp)
+				catchUpTable.Put(tx, "declined", status.Declined)
 			}, func(error) {}) // the disk reports its own trouble
 		}
 		return false

@@ -28,10 +28,11 @@ func (c *Coordinator) receiveProbe(in *Message) {
 		}
 	} else if p.Life != m.probe.Life || p.Sent > m.probe.Sent {
 		arrived := p.Life != m.probe.Life
-		m.probe, m.met, c.everMet = *p, true, true
+		m.probe, m.probed, m.met, c.everMet = *p, now, true, true
 		c.finishStep(p, now)
 		if c.phase == Recovering {
 			c.due = now
+			c.setSilent(m, false)
 		} else if arrived && c.phase == Free {
 			c.due = min(c.due, max(now, c.grant.Start+c.lockstepPeriod()*int64(1+len(c.members)/32)))
 		}
@@ -51,33 +52,49 @@ func (c *Coordinator) Relearn() {
 // recover lets the last coordinator's ramp finish, then goes on from the hosts' clock.
 func (c *Coordinator) recover(now int64) bool {
 	waited := now - c.changed
-	unmet, unknown := false, c.missesHosts(now)
-	c.scratch = c.scratch[:0]
+	unheard := c.missesHosts(now)
+	var busy, idle []Probe
 	for _, m := range c.members {
 		switch {
 		case !m.met:
-			if unmet = true; !m.silent && now-c.started >= grantLife && waited >= recoveryPatience {
-				m.silent = true
-				c.version++
-			}
-		case m.probe.Busy && m.probe.Ramping && waited < grantLife+2*probePeriod:
-			return false
+			unheard = true
+			c.setSilent(m, m.silent || now-c.started >= grantLife && waited >= recoveryPatience)
+		case m.probe.Ramping && now-m.probed > silentWhenFree: // its clock has lost an unknown time since
+			unheard = true
+			c.setSilent(m, true)
 		case m.probe.Busy:
-			c.scratch = append(c.scratch, m.probe.Ahead)
+			busy = append(busy, m.probe)
+		case m.probe.Synced:
+			idle = append(idle, m.probe)
 		}
 	}
 	// One host with processes speaks for the rest. Without one, any that has not spoken may have the fleet's clock.
-	if (unmet || unknown) && (waited < recoveryPatience || len(c.scratch) == 0) {
+	if unheard && (waited < recoveryPatience || len(busy) == 0) {
+		return false
+	}
+	speakers := busy
+	if len(busy) == 0 { // one of them may have started a process since its probe
+		speakers = idle
+	}
+	if waited < grantLife+2*probePeriod && slices.ContainsFunc(speakers, func(p Probe) bool { return p.Ramping }) {
 		return false
 	}
 	g := &c.grant
 	g.Plan = Plan{Start: max(g.Start, now-1), Fleet: c.cfg.Wall(), Release: now - longestRamp, Full: now}
-	if len(c.scratch) > 0 {
-		g.Fleet = now + median(c.scratch)
+	g.Repaid, c.repayment.stepped, c.anchored = 0, now, len(busy) > 0
+	if len(speakers) > 0 {
+		g.Fleet = now + medianOf(speakers, func(p Probe) int64 { return p.Ahead })
+		g.Repaid = medianOf(speakers, func(p Probe) int64 { return p.Repaid })
 	}
-	c.learnRepaid(now)
 	c.enter(Free, now)
 	return true
+}
+
+func (c *Coordinator) setSilent(m *member, silent bool) {
+	if m.silent != silent {
+		m.silent = silent
+		c.version++
+	}
 }
 
 // missesHosts reports whether hosts that this coordinator has not heard of are
@@ -86,24 +103,44 @@ func (c *Coordinator) missesHosts(now int64) bool {
 	return len(c.members) < c.expected && now-c.started < grantLife
 }
 
-// followHosts moves the reference if no process is near it. That happens when it
-// was chosen before any host with processes had been heard.
+// followHosts moves the reference if no process is near it. That happens when it was chosen
+// before any host with processes had been heard, or when all such hosts have stalled.
 func (c *Coordinator) followHosts(now int64) {
-	c.scratch = c.scratch[:0]
+	var far []*member
+	isFollowed := false // by an idle host
 	for _, m := range c.members {
 		switch r := &m.report; {
-		case !r.Busy || m.silent || r.State == Astray:
-		case r.Echo < c.changed || abs(r.Gap) <= farOff:
+		case m.silent || r.State == Astray:
+		case !r.Busy:
+			isFollowed = true
+		case r.Echo < c.changed:
+			return
+		case abs(r.Gap) <= farOff:
+			c.anchored = true
 			return
 		default:
-			c.scratch = append(c.scratch, r.Gap)
+			far = append(far, m)
 		}
 	}
-	if len(c.scratch) > 0 {
-		c.grant.Fleet -= median(c.scratch)
-		c.grant.Rate, c.grant.Ceiling, c.changed = 0, 0, now
-		c.learnRepaid(now)
+	if len(far) == 0 {
+		return
 	}
+	gap := medianOf(far, func(m *member) int64 { return m.report.Gap })
+	if gap > 0 && c.anchored && isFollowed { // that host's next process would read an earlier time than its last
+		return
+	}
+	g := &c.grant
+	g.Fleet, g.Rate, g.Ceiling, c.changed = g.Fleet-gap, 0, 0, now
+	// Hosts have taken steps since their probes, and cannot take those back.
+	g.Repaid, c.repayment.stepped = max(g.Repaid, medianOf(far, func(m *member) int64 { return m.probe.Repaid })), now
+}
+
+func medianOf[T any](items []T, value func(T) int64) int64 {
+	values := make([]int64, len(items))
+	for i, item := range items {
+		values[i] = value(item)
+	}
+	return median(values)
 }
 
 func median(values []int64) int64 {

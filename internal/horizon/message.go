@@ -87,6 +87,7 @@ type Probe struct {
 	Epoch   uint64 // the highest that the host has seen
 	Members uint16
 	Busy    bool
+	Synced  bool  // the clock follows some coordinator's grants, so a process may start on it at any moment
 	Ramping bool  // the clock has yet to reach full rate for good
 	Ahead   int64 // fleet time less the real time of the message's session
 	Repaid  int64 // as in a Grant

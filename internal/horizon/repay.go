@@ -68,20 +68,6 @@ func (c *Coordinator) repay(now int64) {
 	}
 }
 
-// learnRepaid goes on from what the hosts with processes have repaid.
-func (c *Coordinator) learnRepaid(now int64) {
-	var repaid []int64
-	for _, m := range c.members {
-		if m.met && m.probe.Busy {
-			repaid = append(repaid, m.probe.Repaid)
-		}
-	}
-	c.grant.Repaid, c.repayment.stepped = 0, now
-	if len(repaid) > 0 {
-		c.grant.Repaid = median(repaid)
-	}
-}
-
 // finishStep takes up a step that only some hosts got from the last coordinator.
 func (c *Coordinator) finishStep(p *Probe, now int64) {
 	if ahead := p.Repaid - c.grant.Repaid; p.Busy && ahead > 0 && ahead <= stepSize(c.cfg.Tolerance) {

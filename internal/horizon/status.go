@@ -42,6 +42,7 @@ type Status struct {
 	Round      time.Duration // for a grant to be acknowledged by every host
 	Skew       time.Duration // between the held clocks of the latest confirmed pause
 	CatchingUp bool
+	Declined   bool // no catch-up begins by itself before the next pause
 	Repaying   bool // the wall clock gains on fleet time
 
 	Brake     HostID // the host that keeps the rate under 1, if any
@@ -58,7 +59,7 @@ func (c *Coordinator) Status() Status {
 		Phase: c.phase, Epoch: c.cfg.Epoch, Engaged: c.phase == Engaged || c.phase == Paused,
 		Paused: c.phase == Paused, Pause: c.grant.Pause, Confirmed: c.awaited == 0,
 		Ending: c.ending, Lapsed: c.lapsed, Skew: time.Duration(c.skew), CatchingUp: c.catchUp,
-		Rate: reference.rate, Lag: time.Duration(c.lag(reference.fleet)),
+		Declined: c.repayment.declined, Rate: reference.rate, Lag: time.Duration(c.lag(reference.fleet)),
 		Repaying: c.repayment.active && c.phase == Free && c.view.silent == 0,
 	}
 	if c.phase.lockstep() {

@@ -29,20 +29,23 @@ const (
 type Planner = func(real, fleet int64) Curve
 
 // Set steps the wall clock to fleet, at full rate, with no hold and nothing repaid. The monotonic
-// clocks start again from their real values. It is only for a host on which no
+// clocks start again from their real values, unless they are past those. It is only for a host on which no
 // process uses the page.
 func (p *Page) Set(fleet int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	control := nextGeneration(atomic.LoadUint64(&p.mem.control)) &^ held
 	s, real := p.slot(control), p.Real()
+	last := p.slot(atomic.LoadUint64(&p.mem.control))
 	clear(s.offsets[:])
 	suspended := max(0, kernelTime(unix.CLOCK_BOOTTIME)-p.Real())
-	for _, id := range []int{unix.CLOCK_MONOTONIC, unix.CLOCK_MONOTONIC_RAW, unix.CLOCK_MONOTONIC_COARSE} {
-		s.offsets[id] = real - fleet
+	restart := func(from int64, ids ...int) {
+		for _, id := range ids {
+			s.offsets[id] = max(from, last.at(real)+last.offsets[id]) - fleet
+		}
 	}
-	s.offsets[unix.CLOCK_BOOTTIME] = real - fleet + suspended
-	s.offsets[unix.CLOCK_BOOTTIME_ALARM] = real - fleet + suspended
+	restart(real, unix.CLOCK_MONOTONIC, unix.CLOCK_MONOTONIC_RAW, unix.CLOCK_MONOTONIC_COARSE)
+	restart(real+suspended, unix.CLOCK_BOOTTIME, unix.CLOCK_BOOTTIME_ALARM)
 	leap := time.Duration(kernelTime(unix.CLOCK_TAI) - kernelTime(unix.CLOCK_REALTIME))
 	s.offsets[unix.CLOCK_TAI] = int64(leap.Round(time.Second))
 	_ = s.fill(Curve{Segments: []Segment{{real, fleet, 1}}}, real, fleet) // this curve is valid
