@@ -4,6 +4,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/inject/tcptimer"
 )
 
 // A paused service reads nothing, and the kernel drops the data of a closed sender that has waited too long.
@@ -13,14 +14,14 @@ var (
 	FindOpenPeers = rpc.NewMethod[[]proc.Ends, []proc.Ends]("host/open-peers")
 	// OpenPeers is FindOpenPeers for one host's members.
 	OpenPeers = rpc.NewMethod[[]proc.Ends, []proc.Ends]("agent/open-peers")
-	// ReportCramped tells the coordinator of connections that can be given no more room. It ends the pause if a peer has closed.
+	// ReportCramped tells the coordinator of connections that can be given no more room. It ends the pause unless their peers are known to be open.
 	ReportCramped = rpc.NewMethod[Cramped, api.None]("host/cramped")
-	// HasClosedPeer asks whether the other end of one of some connections is a closed socket with data unsent.
-	HasClosedPeer = rpc.NewMethod[[]proc.Ends, bool]("agent/closed-peer")
+	// FindSenders returns the sockets on a host that may be the other ends of some connections.
+	FindSenders = rpc.NewMethod[[]tcptimer.Full, []tcptimer.Sender]("agent/find-senders")
 )
 
 // Cramped describes the full connections of one process.
 type Cramped struct {
-	Process string      `json:"process"`
-	Full    []proc.Ends `json:"full"`
+	Process string          `json:"process"`
+	Full    []tcptimer.Full `json:"full"`
 }

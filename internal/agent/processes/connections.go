@@ -53,7 +53,7 @@ func (p fleetPeers) Open(full []proc.Ends) []proc.Ends {
 	return append(here, elsewhere...)
 }
 
-func (p fleetPeers) Cramped(id proc.ID, full []proc.Ends) {
+func (p fleetPeers) Cramped(id proc.ID, full []tcptimer.Full) {
 	report := hostapi.Cramped{Process: "process " + strconv.Itoa(id.Pid), Full: full}
 	for _, m := range p.k.config.Members.Living() {
 		if m.ID == id {
@@ -70,15 +70,15 @@ func (k *Keeper) OpenPeers(_ context.Context, connections []proc.Ends) ([]proc.E
 	return tcptimer.OpenPeers(k.withForks(), connections), nil
 }
 
-// HasClosedPeer answers hostapi.HasClosedPeer. It looks in the agent's own network too, since the sender may have exited.
-func (k *Keeper) HasClosedPeer(_ context.Context, connections []proc.Ends) (bool, error) {
+// FindSenders answers hostapi.FindSenders. It looks in the agent's own network too, since the sender may have exited.
+func (k *Keeper) FindSenders(_ context.Context, connections []tcptimer.Full) ([]tcptimer.Sender, error) {
 	self, err := proc.Identify(os.Getpid())
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	found, err := tcptimer.HasClosedPeer(append(k.withForks(), self), connections)
-	if found {
-		return true, nil
+	found, err := tcptimer.FindSenders(append(k.withForks(), self), connections)
+	if len(found) > 0 {
+		return found, nil
 	}
-	return false, err
+	return nil, err
 }

@@ -12,10 +12,14 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/tcptimer"
 )
 
 // peerTimeout is how long a host has to say that a peer is open. A closed one may be about to give up.
 const peerTimeout = 250 * time.Millisecond
+
+// senderTimeout is how long a host has to show that a pause can go on.
+const senderTimeout = time.Second
 
 // FindOpenPeers answers hostapi.FindOpenPeers. A host asks each second, so the question goes only to the hosts that had the peers last time.
 func (c *Service) FindOpenPeers(ctx context.Context, full []proc.Ends) ([]proc.Ends, error) {
@@ -29,9 +33,9 @@ func (c *Service) FindOpenPeers(ctx context.Context, full []proc.Ends) ([]proc.E
 	lastHosts, _ := stored.(map[proc.Ends]int)
 	links := c.Hosts.Connected()
 	answers := reach.Each(links, func(host *hosts.Link) (open []proc.Ends) {
-		question := slices.DeleteFunc(mayLeadTo(host, receiver, full), func(connection proc.Ends) bool {
+		question := slices.DeleteFunc(slices.Clone(full), func(connection proc.Ends) bool {
 			last, known := lastHosts[connection]
-			return known && last != host.ID
+			return known && last != host.ID || !mayLeadTo(host, receiver, connection)
 		})
 		if len(question) > 0 && host != receiver {
 			open, _ = hostapi.OpenPeers.Call(ctx, host.Client, question) // a peer that cannot be seen may have closed
@@ -50,29 +54,36 @@ func (c *Service) FindOpenPeers(ctx context.Context, full []proc.Ends) ([]proc.E
 	return slices.Concat(answers...), nil
 }
 
-// ReportCramped ends the pause if some host has a closed sender whose data does not fit at its paused receiver.
+// ReportCramped ends the pause, unless every sender whose data does not fit at its paused receiver is known to be open.
+// The kernel does not tell how long a closed socket will wait, so there is no time to spare.
 func (c *Service) ReportCramped(ctx context.Context, report hostapi.Cramped) (api.None, error) {
 	receiver, err := c.Reach.Calling(ctx)
 	if err != nil {
 		return api.None{}, err
 	}
-	danger := floor.Endangered{Pause: c.Clock.Status().Pause, Why: fmt.Sprintf(
-		"a sender has closed its connection to %s on %s with more data than lull can make room for, and the kernel would drop the rest", report.Process, receiver.Name)}
-	reach.Each(c.Hosts.Connected(), func(host *hosts.Link) (found bool) {
-		if question := mayLeadTo(host, receiver, report.Full); len(question) > 0 {
-			found, _ = hostapi.HasClosedPeer.Call(ctx, host.Client, question) // the receiver's host will report again
+	pause := c.Clock.Status().Pause
+	endPause := func(sender string) {
+		c.Floor.Tell(floor.Endangered{Pause: pause, Why: fmt.Sprintf(
+			"%s its connection to %s on %s with more data than lull can make room for, and the kernel would drop the rest", sender, report.Process, receiver.Name)})
+	}
+	ctx, cancel := context.WithTimeout(ctx, senderTimeout)
+	defer cancel()
+	found := reach.Each(c.Hosts.Connected(), func(host *hosts.Link) (senders []tcptimer.Sender) {
+		question := slices.DeleteFunc(slices.Clone(report.Full), func(full tcptimer.Full) bool { return !mayLeadTo(host, receiver, full.Ends) })
+		if len(question) > 0 {
+			senders, _ = hostapi.FindSenders.Call(ctx, host.Client, question) // a sender that cannot be seen may have closed
 		}
-		if found {
-			c.Floor.Tell(danger)
-		}
-		return found
+		return senders
 	})
+	if closed, unknown := tcptimer.Judge(report.Full, slices.Concat(found...)); closed {
+		endPause("a sender has closed")
+	} else if unknown {
+		endPause("a sender that no host can see may have closed")
+	}
 	return api.None{}, nil
 }
 
-// mayLeadTo returns those of a receiver's connections whose other ends can be on a host.
-func mayLeadTo(host, receiver *hosts.Link, connections []proc.Ends) []proc.Ends {
-	return slices.DeleteFunc(slices.Clone(connections), func(c proc.Ends) bool {
-		return c.Remote.Addr().IsLoopback() && host.Site.Machine != receiver.Site.Machine
-	})
+// mayLeadTo reports whether the other end of a receiver's connection can be on a host.
+func mayLeadTo(host, receiver *hosts.Link, connection proc.Ends) bool {
+	return !connection.Remote.Addr().IsLoopback() || host.Site.Machine == receiver.Site.Machine
 }

@@ -22,9 +22,12 @@ import (
 )
 
 const (
-	// tick is how soon a stop is noticed. The kernel takes at least 200 ms to
+	// tick is how soon a slow clock is noticed. The kernel takes at least 200 ms to
 	// begin counting against a closed window.
 	tick = 100 * time.Millisecond
+	// holdTick is how often the guard looks for a hold, since a window may have closed long before it.
+	// A hold that is over by the second look is not worth a scan.
+	holdTick = 8 * time.Millisecond
 	// Scans are at least scanGap apart, and take at most one part in scanShare of a core.
 	scanGap   = 300 * time.Millisecond
 	scanShare = 10
@@ -81,7 +84,8 @@ func (g *Guard) Run(ctx context.Context) {
 			real = g.Clock.Real()
 			fleet, _ = g.Clock.Now()
 		}
-		if notify.Sleep(ctx, tick); ctx.Err() != nil {
+		isNewHold := g.sleep(ctx, !wasStill)
+		if ctx.Err() != nil {
 			return
 		}
 		realBefore, fleetBefore := real, fleet
@@ -91,7 +95,7 @@ func (g *Guard) Run(ctx context.Context) {
 		if g.stood += time.Duration(real - realBefore); fleet != fleetBefore {
 			g.stood = 0
 		}
-		slow := 2*(fleet-fleetBefore) < real-realBefore
+		slow := isNewHold || 2*(fleet-fleetBefore) < real-realBefore
 		if slow {
 			resumed = fleet
 		}
@@ -118,6 +122,24 @@ func (g *Guard) Run(ctx context.Context) {
 			g.Scanned(time.Duration(took))
 		}
 	}
+}
+
+// sleep waits for a tick. If it watches for a hold and one begins, it reports that at once.
+func (g *Guard) sleep(ctx context.Context, watches bool) (isHeld bool) {
+	if !watches || g.Clock.Curve().HoldUntil <= g.Clock.Real() {
+		notify.Sleep(ctx, tick)
+		return false
+	}
+	before, _ := g.Clock.Now()
+	for range tick / holdTick {
+		notify.Sleep(ctx, holdTick)
+		fleet, held := g.Clock.Now()
+		if held && fleet == before {
+			return true
+		}
+		before = fleet
+	}
+	return false
 }
 
 // isSlowNow keeps the guard from borrowing the sockets of processes that have just been resumed.
@@ -183,17 +205,18 @@ func (g *Guard) relax() error {
 	if changed {
 		err = errors.Join(err, g.save()) // a lost limit is better than a lost connection
 	}
-	cramped := map[proc.ID][]proc.Ends{}
+	cramped := map[proc.ID][]Full{}
 	for id := range pressed {
 		err = errors.Join(err, eachLimit(id, anySocket, g.relaxOwed))
 		cramped[id] = g.stillFull(id)
 	}
 	for _, q := range queues {
 		err = errors.Join(err, g.growQueued(q))
-		peers, _ := q.fullConnections() // growQueued has reported the same failure
-		for _, peer := range peers {
-			// The peer is a client, so its address alone names the connection, whichever address it dialled.
-			cramped[q.process] = append(cramped[q.process], proc.Ends{Remote: peer})
+		full, _ := q.fullConnections() // growQueued has reported the same failure
+		for _, s := range full {
+			if isShut(&s.info) {
+				cramped[q.process] = append(cramped[q.process], Full{proc.Ends{Local: s.local, Remote: s.remote}, s.info.Bytes_received})
+			}
 		}
 	}
 	g.warnOfCramped(cramped)
@@ -213,13 +236,13 @@ func (g *Guard) relaxOwed(s socket, l limit, key string, value int) {
 }
 
 // stillFull returns a process's connections that growing has not helped.
-func (g *Guard) stillFull(id proc.ID) (full []proc.Ends) {
-	if g.stood <= scanGap { // one scan unlocks a buffer, and the next may be the one that grows it
+func (g *Guard) stillFull(id proc.ID) (full []Full) {
+	if g.stood <= scanGap { // the first scan's room may still be filling
 		return nil
 	}
 	_ = proc.EachSocket(id, func(s socket) { // relax has reported the same failure
-		if isFull(s, math.MaxInt32) && !g.open.has(endsOf(s)) {
-			full = append(full, endsOf(s))
+		if isFull(s, math.MaxInt32) && isShut(s.TCPInfo) && !g.open.has(endsOf(s)) {
+			full = append(full, Full{endsOf(s), s.Bytes_received})
 		}
 	})
 	return full
@@ -282,7 +305,8 @@ func anySocket(uint64) bool { return true }
 
 func eachLimit(id proc.ID, wanted func(inode uint64) bool, visit func(s socket, l limit, key string, value int)) error {
 	return proc.EachWantedSocket(id, wanted, func(s socket) {
-		for name, l := range limits {
+		for _, name := range limitOrder {
+			l := limits[name]
 			if value, ok := l.get(s); ok {
 				visit(s, l, key(s.Cookie, name), value)
 			}

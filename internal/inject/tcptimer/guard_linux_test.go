@@ -52,8 +52,8 @@ func (h *host) Open(full []proc.Ends) []proc.Ends {
 }
 
 // Cramped ends the pause, as the coordinator does.
-func (h *host) Cramped(member proc.ID, full []proc.Ends) {
-	if must.Get(HasClosedPeer([]proc.ID{member}, full)) {
+func (h *host) Cramped(member proc.ID, full []Full) {
+	if closed, _ := Judge(full, must.Get(FindSenders([]proc.ID{member}, full))); closed {
 		h.ended.Store(true)
 		h.setRate(1)
 	}

@@ -1,7 +1,9 @@
 package tcptimer
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -130,6 +132,9 @@ var limits = map[string]limit{
 		capped:   true,
 	},
 }
+
+// limitOrder has the buffer's lock before its mark, so that one scan both unlocks and grows it.
+var limitOrder = slices.Sorted(maps.Keys(limits))
 
 // isFull reports whether a socket has data for half of its receive buffer, or of some smaller size.
 func isFull(s socket, smaller int) bool {

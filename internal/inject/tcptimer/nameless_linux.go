@@ -7,14 +7,17 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/proc"
 )
 
-// A nameless socket has no descriptor: it has been closed, or has yet to be accepted.
-type nameless struct {
+// A listed socket is one that the kernel has described, with no need for its descriptor.
+type listed struct {
+	isNameless    bool // it has no descriptor: it has been closed, or has yet to be accepted
+	info          unix.TCPInfo
 	local, remote netip.AddrPort
 	cookie        uint64
 	used, size    uint32 // of its receive buffer
@@ -45,20 +48,24 @@ type (
 	}
 )
 
-// diagMemory is INET_DIAG_SKMEMINFO, an attribute that begins with a buffer's use and size.
-const diagMemory = 7
+// The attributes of a reply.
+const (
+	diagInfo   = 2 // INET_DIAG_INFO
+	diagMemory = 7 // INET_DIAG_SKMEMINFO, which begins with the receive buffer's use and size
+)
 
-// eachNameless visits those in a process's network that are in one of some states and, unless that is 0, have a port.
-func eachNameless(id proc.ID, family uint8, states uint32, port uint16, visit func(nameless)) error {
-	request := diagRequest{Family: family, Protocol: unix.IPPROTO_TCP, Extensions: 1 << (diagMemory - 1), States: states}
+// eachListed visits the sockets in a process's network that are in one of some states and, unless that is 0, have a port.
+func eachListed(id proc.ID, family uint8, states uint32, port uint16, visit func(listed)) error {
+	request := diagRequest{Family: family, Protocol: unix.IPPROTO_TCP, Extensions: 1<<(diagMemory-1) | 1<<(diagInfo-1), States: states}
 	request.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
 	binary.BigEndian.PutUint16(request.Ports[0][:], port)
 	return inNetworkOf(id, func() error {
 		return dumpSockets(request, func(reply diagReply, attributes []byte) {
-			if reply.Inode == 0 {
-				used, size := memoryIn(attributes)
-				visit(nameless{reply.end(0, family), reply.end(1, family), reply.Cookie, used, size, reply.Unsent})
-			}
+			memory := attribute[[2]uint32](attributes, diagMemory)
+			visit(listed{
+				isNameless: reply.Inode == 0, info: attribute[unix.TCPInfo](attributes, diagInfo), cookie: reply.Cookie,
+				local: reply.end(0, family), remote: reply.end(1, family), used: memory[0], size: memory[1], unsent: reply.Unsent,
+			})
 		})
 	})
 }
@@ -72,18 +79,17 @@ func (id diagID) end(which int, family uint8) netip.AddrPort {
 	return netip.AddrPortFrom(address, binary.BigEndian.Uint16(id.Ports[which][:]))
 }
 
-func memoryIn(attributes []byte) (used, size uint32) {
+// attribute decodes one of a reply's. Whatever an older kernel leaves out is zero.
+func attribute[T any](attributes []byte, kind uint16) (value T) {
 	for {
-		var first struct {
-			Length, Kind uint16
-			Used, Size   uint32
+		var first unix.NlAttr
+		if _, err := binary.Decode(attributes, binary.NativeEndian, &first); err != nil || first.Len < unix.SizeofNlAttr || int(first.Len) > len(attributes) {
+			return value
+		} else if first.Type == kind {
+			copy(unsafe.Slice((*byte)(unsafe.Pointer(&value)), unsafe.Sizeof(value)), attributes[unix.SizeofNlAttr:first.Len]) // binary.Decode would leave out the padding
+			return value
 		}
-		if _, err := binary.Decode(attributes, binary.NativeEndian, &first); err != nil || first.Length == 0 {
-			return 0, 0
-		} else if first.Kind == diagMemory {
-			return first.Used, first.Size
-		}
-		attributes = attributes[min(int(first.Length+3)&^3, len(attributes)):]
+		attributes = attributes[min(int(first.Len+3)&^3, len(attributes)):]
 	}
 }
 

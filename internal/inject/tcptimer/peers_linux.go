@@ -1,9 +1,7 @@
 package tcptimer
 
 import (
-	"errors"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -21,7 +19,7 @@ type Peers interface {
 	Open([]proc.Ends) []proc.Ends
 	// Cramped is told of a paused member's connections that are full, and cannot be grown. It must not wait.
 	// If such a connection's peer has closed, only the end of the pause saves its data.
-	Cramped(member proc.ID, full []proc.Ends)
+	Cramped(member proc.ID, full []Full)
 }
 
 // recent has the real time at which something was last said of each connection.
@@ -50,15 +48,19 @@ func (g *Guard) findOpenPeers(full []proc.Ends) {
 }
 
 // warnOfCramped reports the connections that are full although the guard has done what it can.
-func (g *Guard) warnOfCramped(cramped map[proc.ID][]proc.Ends) {
+func (g *Guard) warnOfCramped(cramped map[proc.ID][]Full) {
 	if g.stood == 0 { // a service whose clock is only slow still reads
 		return
 	}
 	now := g.Clock.Real()
 	for id, full := range cramped {
-		if fresh := g.warned.lacking(full, now); len(fresh) > 0 {
-			g.warned.add(fresh, now)
-			g.Peers.Cramped(id, fresh)
+		var ends []proc.Ends
+		for _, connection := range full {
+			ends = append(ends, connection.Ends)
+		}
+		if len(g.warned.lacking(slices.Clone(ends), now)) > 0 {
+			g.warned.add(ends, now)
+			g.Peers.Cramped(id, full) // all together, so that one open sender cannot vouch for two
 		}
 	}
 }
@@ -75,26 +77,8 @@ func OpenPeers(processes []proc.ID, connections []proc.Ends) (open []proc.Ends) 
 	return open
 }
 
-// HasClosedPeer reports whether the other end of one of some connections has been closed with data unsent.
-// The kernel gives up on such a socket in real time. It looks in the networks of some processes.
-// A connection with no local address stands for any from its remote one.
-func HasClosedPeer(processes []proc.ID, connections []proc.Ends) (found bool, err error) {
-	const closing = 1<<unix.BPF_TCP_FIN_WAIT1 | 1<<unix.BPF_TCP_CLOSING | 1<<unix.BPF_TCP_LAST_ACK
-	networks := map[string]proc.ID{}
-	for _, id := range processes {
-		if network, err := os.Readlink(proc.Path(id.Pid, "ns/net")); err == nil {
-			networks[network] = id
-		}
-	}
-	for _, id := range networks {
-		for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
-			err = errors.Join(err, eachNameless(id, family, closing, 0, func(s nameless) {
-				hasData := s.unsent > 1 // the FIN counts as a byte
-				found = found || hasData && slices.ContainsFunc(connections, func(c proc.Ends) bool {
-					return c.Remote == s.local && (c.Local == s.remote || !c.Local.IsValid())
-				})
-			}))
-		}
-	}
-	return found, err
+// isShut reports whether a receiver keeps its peer from sending what it may have left. Before Linux 6.2, the window reads as zero.
+func isShut(receiver *unix.TCPInfo) bool {
+	hasAll := slices.Contains([]uint8{unix.BPF_TCP_CLOSE_WAIT, unix.BPF_TCP_CLOSING, unix.BPF_TCP_LAST_ACK, unix.BPF_TCP_CLOSE}, receiver.State)
+	return !hasAll && receiver.Rcv_wnd < receiver.Advmss
 }

@@ -28,15 +28,15 @@ func queueOf(process proc.ID, listener socket) queue {
 	return queue{process, listener.Local(), uint8(family), size}
 }
 
-// fullConnections returns the peers that may have more to send than fits, by their connections' cookies.
-func (q queue) fullConnections() (peers map[uint64]netip.AddrPort, err error) {
-	peers = map[uint64]netip.AddrPort{}
-	err = eachNameless(q.process, q.family, 1<<unix.BPF_TCP_ESTABLISHED, q.address.Port(), func(s nameless) {
-		if (q.address.Addr().IsUnspecified() || q.address.Addr() == s.local.Addr()) && s.used >= s.size/2 {
-			peers[s.cookie] = s.remote
+// fullConnections returns those whose peers may have more to send than fits, by their cookies.
+func (q queue) fullConnections() (full map[uint64]listed, err error) {
+	full = map[uint64]listed{}
+	err = eachListed(q.process, q.family, 1<<unix.BPF_TCP_ESTABLISHED, q.address.Port(), func(s listed) {
+		if s.isNameless && (q.address.Addr().IsUnspecified() || q.address.Addr() == s.local.Addr()) && s.used >= s.size/2 {
+			full[s.cookie] = s
 		}
 	})
-	return peers, err
+	return full, err
 }
 
 // grow sets the receive buffers of some connections as high as net.core.rmem_max allows.
