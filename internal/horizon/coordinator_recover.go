@@ -113,10 +113,7 @@ func (c *Coordinator) followHosts(now int64) {
 		case m.silent || r.State == Astray:
 		case !r.Busy:
 			isFollowed = true
-		case r.Echo < c.changed:
-			return
-		case abs(r.Gap) <= farOff:
-			c.anchored = true
+		case r.Echo < c.changed || abs(r.Gap) <= farOff:
 			return
 		default:
 			far = append(far, m)
