@@ -60,7 +60,7 @@ func TestTheGuardActsAsAPauseBegins(t *testing.T) {
 	for phase := time.Duration(0); phase < tick; phase += 7 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
 			pause, scans := time.Now().Add(time.Second+phase), make(chan time.Time, 100)
-			guard := Guard{Clock: heldClock{pause.UnixNano()}, Members: func() []proc.ID { return nil }, Scanned: func(time.Duration) { scans <- time.Now() }}
+			guard := Guard{Clock: heldClock{pause.UnixNano()}, Members: func() []proc.ID { scans <- time.Now(); return nil }}
 			go guard.Run(t.Context())
 			if late := (<-scans).Sub(pause); late < 0 || late > 20*time.Millisecond {
 				t.Errorf("the first scan came %v into the pause", late)
