@@ -4,8 +4,11 @@ Found by a model tester of the known bugs. A receiver read each upload 60 ms bef
 
 **Cause.** The guard looked at the clock every 100 ms, and could need two looks.
 
-**Fix.** While the clock can be held, it looks every 8 ms, and scans at the second look. One scan now both unlocks and grows a buffer. A sender with less time left than that and the scan still gives up. Growing buffers whenever the horizon is engaged would close that gap, but would change how services push back with no pause at all.
+**Failed.** Scanning within 16 ms of a hold lost as many. The clock already loses time while the horizon engages.
 
-**Cost.** 125 wake-ups a second on each host while the horizon is engaged. Short pauses get a scan too.
+**Fix.** While the clock can be slow, the guard looks every 8 ms, and grows full buffers once it has lost 10 ms. One scan now both unlocks and grows a buffer.
+A sender with less time to spare than that and the scan still gives up.
+
+**Cost.** 125 wake-ups a second on each host while the horizon is engaged. Short pauses get a scan too. A full buffer whose sender is outside the fleet also grows under a clock that is only slowed.
 
 **Test.** `TestTheGuardActsAsAPauseBegins`.

@@ -68,7 +68,7 @@ func (s *pushedStream) pause() (g *Guard, size int64) {
 	s.fill()
 	size = int64(must.Get(unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF)))
 	for range 2 { // the first may only unlock it
-		must.Succeed(s.t, g.relax())
+		must.Succeed(s.t, g.relax(anyLimit))
 	}
 	must.Happen(s.t, "the pause has let more in", func() bool { s.fill(); return s.received() > 4*uint64(size) })
 	return g, size
@@ -103,7 +103,7 @@ func TestAMembersSenderKeepsPaceWhenItsReceiverFillsAgain(t *testing.T) {
 	size := must.Get(unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF))
 	g.stood = time.Hour
 	for range 2 {
-		must.Succeed(t, g.relax())
+		must.Succeed(t, g.relax(anyLimit))
 	}
 	if now := must.Get(unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF)); now != size {
 		t.Fatalf("the pause has grown the buffer from %d to %d bytes", size, now)

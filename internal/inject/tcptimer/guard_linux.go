@@ -25,9 +25,10 @@ const (
 	// tick is how soon a slow clock is noticed. The kernel takes at least 200 ms to
 	// begin counting against a closed window.
 	tick = 100 * time.Millisecond
-	// holdTick is how often the guard looks for a hold, since a window may have closed long before it.
-	// A hold that is over by the second look is not worth a scan.
-	holdTick = 8 * time.Millisecond
+	// A window may have closed long before the clock began to lose time, and its reader may have been just in time.
+	// So the guard looks every lossTick, and makes room as soon as the clock has lost mostLost within a tick.
+	lossTick = 8 * time.Millisecond
+	mostLost = 10 * time.Millisecond
 	// Scans are at least scanGap apart, and take at most one part in scanShare of a core.
 	scanGap   = 300 * time.Millisecond
 	scanShare = 10
@@ -84,7 +85,7 @@ func (g *Guard) Run(ctx context.Context) {
 			real = g.Clock.Real()
 			fleet, _ = g.Clock.Now()
 		}
-		isNewHold := g.sleep(ctx, !wasStill)
+		hasLost := g.sleep(ctx, !wasStill)
 		if ctx.Err() != nil {
 			return
 		}
@@ -95,7 +96,7 @@ func (g *Guard) Run(ctx context.Context) {
 		if g.stood += time.Duration(real - realBefore); fleet != fleetBefore {
 			g.stood = 0
 		}
-		slow := isNewHold || 2*(fleet-fleetBefore) < real-realBefore
+		slow := hasLost && held || 2*(fleet-fleetBefore) < real-realBefore
 		if slow {
 			resumed = fleet
 		}
@@ -109,8 +110,11 @@ func (g *Guard) Run(ctx context.Context) {
 			continue
 		}
 		if slow && g.isSlowNow() {
-			g.report(g.relax())
-		} else if !slow && len(g.debts) > 0 {
+			g.report(g.relax(anyLimit))
+		} else if hasLost && g.hasFullBuffer() {
+			g.report(g.relax(func(l limit) bool { return l.grows }))
+		}
+		if !slow && len(g.debts) > 0 {
 			g.report(g.restore(time.Duration(fleet - resumed)))
 		}
 		took := g.Clock.Real() - real
@@ -124,22 +128,29 @@ func (g *Guard) Run(ctx context.Context) {
 	}
 }
 
-// sleep waits for a tick. If it watches for a hold and one begins, it reports that at once.
-func (g *Guard) sleep(ctx context.Context, watches bool) (isHeld bool) {
-	if !watches || g.Clock.Curve().HoldUntil <= g.Clock.Real() {
+// sleep waits for a tick. If it watches, it returns as soon as the clock has lost time, and reports that.
+func (g *Guard) sleep(ctx context.Context, watches bool) (hasLost bool) {
+	if !watches || !g.maySlow() {
 		notify.Sleep(ctx, tick)
 		return false
 	}
-	before, _ := g.Clock.Now()
-	for range tick / holdTick {
-		notify.Sleep(ctx, holdTick)
-		fleet, held := g.Clock.Now()
-		if held && fleet == before {
+	lag := func() time.Duration {
+		fleet, _ := g.Clock.Now()
+		return time.Duration(g.Clock.Real() - fleet)
+	}
+	before := lag()
+	for range tick / lossTick {
+		if notify.Sleep(ctx, lossTick); lag()-before > mostLost {
 			return true
 		}
-		before = fleet
 	}
 	return false
+}
+
+// maySlow reports whether the clock has a curve on which it can be slow.
+func (g *Guard) maySlow() bool {
+	curve := g.Clock.Curve()
+	return curve.HoldUntil > g.Clock.Real() || slices.ContainsFunc(curve.Segments, func(s clock.Segment) bool { return s.Rate < 0.5 })
 }
 
 // isSlowNow keeps the guard from borrowing the sockets of processes that have just been resumed.
@@ -151,9 +162,8 @@ func (g *Guard) isSlowNow() bool {
 // sleepWhileFree waits until the clock has a curve on which it can be slow, and reports whether it had to.
 func (g *Guard) sleepWhileFree(ctx context.Context) (slept bool) {
 	for ; ; slept = true {
-		written, curve := g.Clock.Written(), g.Clock.Curve()
-		maySlow := curve.HoldUntil > g.Clock.Real() || slices.ContainsFunc(curve.Segments, func(s clock.Segment) bool { return s.Rate < 0.5 })
-		if maySlow || notify.Await(ctx, written) != nil {
+		written := g.Clock.Written()
+		if g.maySlow() || notify.Await(ctx, written) != nil {
 			return slept
 		}
 	}
@@ -193,8 +203,9 @@ func (g *Guard) survey() (pressures []pressure, queues map[uint64]queue, err err
 
 // relax changes a limit only once its value is in the file, so it needs two
 // passes over a process that has any to change.
-func (g *Guard) relax() error {
+func (g *Guard) relax(wanted func(limit) bool) error {
 	pressures, queues, err := g.survey()
+	pressures = slices.DeleteFunc(pressures, func(p pressure) bool { return !wanted(p.limit) })
 	changed, pressed := false, map[proc.ID]bool{}
 	for _, p := range pressures {
 		pressed[p.Process] = true
@@ -300,6 +311,14 @@ func (g *Guard) restore(since time.Duration) (err error) {
 	g.debts = waiting
 	return g.save()
 }
+
+// hasFullBuffer looks in the members' networks. It borrows no socket, so running services cannot notice.
+func (g *Guard) hasFullBuffer() (found bool) {
+	err := eachInNetworks(g.Members(), 1<<unix.BPF_TCP_ESTABLISHED, func(s listed) { found = found || s.used >= s.size/2 && isShut(&s.info) })
+	return found || err != nil
+}
+
+func anyLimit(limit) bool { return true }
 
 func anySocket(uint64) bool { return true }
 

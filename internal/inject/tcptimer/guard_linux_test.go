@@ -233,6 +233,6 @@ func BenchmarkScan1000Sockets(b *testing.B) {
 	}
 	g := newHost(b).guard()
 	for b.Loop() {
-		must.Get(0, g.relax())
+		must.Get(0, g.relax(anyLimit))
 	}
 }
