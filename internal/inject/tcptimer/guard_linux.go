@@ -1,6 +1,7 @@
 package tcptimer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,7 +27,7 @@ const (
 	// begin counting against a closed window.
 	tick = 100 * time.Millisecond
 	// A window may have closed long before the clock began to lose time, and its reader may have been just in time.
-	// So the guard looks every lossTick, and makes room as soon as the clock has lost mostLost within a tick.
+	// So the guard looks every lossTick, and makes room as soon as the clock has lost mostLost within two ticks.
 	lossTick = 8 * time.Millisecond
 	mostLost = 10 * time.Millisecond
 	// Scans are at least scanGap apart, and take at most one part in scanShare of a core.
@@ -57,11 +58,12 @@ type Guard struct {
 	// Scanned, if it is not nil, is told how long each scan took.
 	Scanned func(time.Duration)
 
-	open     recent          // full connections whose peers are members' open sockets
-	warned   recent          // those that Peers.Cramped has been told of
-	debts    map[string]debt // by key
-	stood    time.Duration   // for how long the clock has not moved
-	reported string
+	open      recent          // full connections whose peers are members' open sockets
+	warned    recent          // those that Peers.Cramped has been told of
+	debts     map[string]debt // by key
+	stood     time.Duration   // for how long the clock has not moved
+	lagBefore *time.Duration  // of the clock as the last tick began, if that was watched to its end
+	reported  string
 }
 
 // A debt is a limit that has to be put back.
@@ -130,7 +132,8 @@ func (g *Guard) Run(ctx context.Context) {
 
 // sleep waits for a tick. If it watches, it returns as soon as the clock has lost time, and reports that.
 func (g *Guard) sleep(ctx context.Context, watches bool) (hasLost bool) {
-	if !watches || !g.maySlow() {
+	before := g.lagBefore
+	if g.lagBefore = nil; !watches || !g.maySlow() {
 		notify.Sleep(ctx, tick)
 		return false
 	}
@@ -138,12 +141,14 @@ func (g *Guard) sleep(ctx context.Context, watches bool) (hasLost bool) {
 		fleet, _ := g.Clock.Now()
 		return time.Duration(g.Clock.Real() - fleet)
 	}
-	before := lag()
+	atStart := new(lag())
+	before = cmp.Or(before, atStart)
 	for range tick / lossTick {
-		if notify.Sleep(ctx, lossTick); lag()-before > mostLost {
+		if notify.Sleep(ctx, lossTick); lag()-*before > mostLost {
 			return true
 		}
 	}
+	g.lagBefore = atStart
 	return false
 }
 
