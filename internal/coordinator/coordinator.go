@@ -160,7 +160,7 @@ func (c *coordinator) openFiles(config Config) (err error) {
 	}
 	c.readers = readers.New(c.ctx, c.binaries, func() readers.Census { return c.recovery.Census() })
 	c.readers.Copies = c.blobs
-	return nil
+	return c.snapshots.RecallQuota(c.db)
 }
 
 func (c *coordinator) open(config Config) (err error) {
@@ -231,6 +231,7 @@ func (c *coordinator) endWhatIsDue(ctx context.Context) {
 
 func (c *coordinator) tidyDisk(ctx context.Context) {
 	c.taking.SettleAbandoned(ctx)
+	c.snapshots.Confirm(c.taking.IsSafe)
 	c.breakpoints.ClearFinished()
 	c.breakpoints.FollowRoster()
 	c.snapshots.Expire(time.Now())

@@ -39,6 +39,10 @@ type Manifest struct {
 	Held time.Duration `json:"held"`
 	// Sources is a block of Sources.
 	Sources Block `json:"sources"`
+	// Finished is when its life began, and Dropped is how many bytes of its file are holes. A copy of the file need not keep either fact.
+	// Earlier releases wrote neither.
+	Finished time.Time `json:"finished,omitzero"`
+	Dropped  int64     `json:"dropped,omitempty"`
 }
 
 // Sources has the text of the files that the stacks show, by build and then by name.

@@ -67,7 +67,7 @@ func (g *group) store(t *testing.T, name string, data []byte) *Store {
 }
 
 func TestOnlyASoundCopyIsFetched(t *testing.T) {
-	for _, size := range []int{0, 1, partBytes, 2*partBytes + holeBytes} {
+	for _, size := range []int{0, 1, partBytes, 2*partBytes + 64<<10} {
 		g, name, data := newGroup(t), Snapshots+"a", make([]byte, size)
 		copy(data, "the rest is a hole")
 		g.store(t, name, data)

@@ -49,6 +49,19 @@ func (s *Store) Unstored(builds []string) []string {
 	})
 }
 
+// Problem says why the last attempt to store a snapshot or one of its binaries has failed, if it has.
+func (s *Store) Problem(snapshot string, builds []string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for name, c := range s.copying {
+		isPart := name == Snapshots+snapshot || strings.HasPrefix(name, Builds) && slices.Contains(builds, string(BuildOf(name)))
+		if isPart && c.problem != nil {
+			return c.problem
+		}
+	}
+	return nil
+}
+
 // HasStored reports whether a snapshot's file is stored, with those of its binaries that this disk has.
 func (s *Store) HasStored(snapshot string, builds []string) bool {
 	if s.isAlone() {

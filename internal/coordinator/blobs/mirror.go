@@ -44,7 +44,7 @@ type Mirror struct {
 	SnapshotLife time.Duration
 
 	fetching singleflight.Group
-	sound    sync.Map                        // the names of the files whose hash this process has checked
+	sound    sync.Map                        // of soundCopy, by name
 	pushed   sync.Map                        // of time.Time, by name
 	term     atomic.Pointer[context.Context] // its latest as the leader, in which the files' owners delete them
 	arrivals atomic.Uint64                   // counts the blobs that it has fetched
@@ -66,6 +66,9 @@ func (m *Mirror) Run(ctx context.Context) {
 	var due time.Time
 	var lastProblem string
 	for ; ctx.Err() == nil; notify.SleepToBeat(ctx, lookPeriod) {
+		if len(m.Member.Peers()) == 0 { // it is alone, or has yet to learn whom to ask
+			continue
+		}
 		var all map[string]Blob
 		err := m.Member.View(func(tx *store.Tx) {
 			if version := versionOf(tx); version != seen || time.Now().After(due) {
@@ -81,6 +84,8 @@ func (m *Mirror) Run(ctx context.Context) {
 			due, lastProblem = time.Now().Add(checkPeriod), ""
 			continue
 		}
+		m.hasBefore.Store(0)
+		m.hasCaughtUp.Store(false)
 		due = time.Now().Add(retryPeriod)
 		if ctx.Err() == nil && err.Error() != lastProblem {
 			lastProblem = err.Error()
@@ -95,11 +100,11 @@ func (m *Mirror) follow(ctx context.Context, all map[string]Blob) (failure error
 		m.deleteRemoved(all)
 	}
 	for name, blob := range all {
-		if !blob.isStored() {
+		if !blob.exists() {
 			m.sound.Delete(name)
 			continue
 		}
-		if _, isSound := m.sound.Load(name); isSound && m.has(name, blob) {
+		if !m.checkedAt(name, blob).IsZero() {
 			continue
 		}
 		err := m.fetch(ctx, name, blob)
@@ -119,7 +124,7 @@ func (m *Mirror) deleteRemoved(all map[string]Blob) {
 	for _, name := range m.list(Snapshots, Builds, Sources) {
 		blob, isKnown := all[name]
 		_, isPushed := m.pushed.Load(name)
-		if blob.isStored() || isPushed && !strings.HasPrefix(name, Snapshots) || !isKnown && !m.hasExpired(name) {
+		if blob.exists() || isPushed && !strings.HasPrefix(name, Snapshots) || !isKnown && !m.hasExpired(name) {
 			continue
 		}
 		err := statefile.Remove(m.path(name))

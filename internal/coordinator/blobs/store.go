@@ -35,8 +35,9 @@ type Store struct {
 	db     *store.DB
 	slots  *semaphore.Weighted
 	// isWhole says that at some time in this term the catalog lacked none of the files that Keep was given.
-	isWhole atomic.Bool
-	changed notify.Signal
+	isWhole  atomic.Bool
+	changed  notify.Signal
+	checking sync.Map // the names that NoteReading has just had checked
 
 	mu      sync.Mutex // may be taken in a transaction; nothing is taken under it
 	entries map[string]Blob
@@ -60,7 +61,7 @@ func (m *Mirror) Lead(ctx context.Context, db *store.DB, lost func(name string))
 	m.deleteRemoved(entries)
 	m.term.Store(&ctx)
 	for name, blob := range entries {
-		if blob.isStored() && !m.has(name, blob) {
+		if blob.exists() && !m.has(name, blob) {
 			s.lacking[name] = blob
 		}
 	}
@@ -79,7 +80,7 @@ func (s *Store) forgetOldRemovals() {
 	var old []string
 	s.locked(func() {
 		maps.DeleteFunc(s.entries, func(name string, blob Blob) bool {
-			isOld := !blob.isStored() && time.Since(blob.Removed) > removalLife
+			isOld := !blob.exists() && time.Since(blob.Removed) > removalLife
 			if isOld {
 				old = append(old, name)
 			}
@@ -155,15 +156,20 @@ func (s *Store) WasRemoved(name string) (removed bool) {
 	return removed
 }
 
+// isGoneForGood needs s.mu. A build may be needed again, but a snapshot's name is never used twice.
+func (s *Store) isGoneForGood(name string) bool {
+	return !s.entries[name].Removed.IsZero() && strings.HasPrefix(name, Snapshots)
+}
+
 // Add begins to store a file that is on this disk, unless that has been done or begun.
 func (s *Store) Add(name string) {
 	if s.isAlone() {
+		s.list(name)
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// A build may be needed again, but a snapshot's name is never used twice.
-	if blob := s.entries[name]; blob.isStored() || s.copying[name] != nil || !blob.Removed.IsZero() && strings.HasPrefix(name, Snapshots) {
+	if s.entries[name].isStored() || s.copying[name] != nil || s.isGoneForGood(name) {
 		return
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
@@ -270,6 +276,7 @@ func (s *Store) Remove(name string) error {
 func (s *Store) Keep(isWanted func(name string) bool, isSure bool) {
 	s.forgetOldRemovals()
 	if s.isAlone() {
+		s.listDisk(isWanted)
 		return
 	}
 	for _, name := range s.mirror.list(Snapshots, Builds, Sources) {
@@ -283,7 +290,7 @@ func (s *Store) Keep(isWanted func(name string) bool, isSure bool) {
 			s.isWhole.Store(true)
 		}
 		for name, blob := range s.entries {
-			if blob.isStored() && !strings.HasPrefix(name, Snapshots) {
+			if blob.exists() && !strings.HasPrefix(name, Snapshots) {
 				stored = append(stored, name)
 			}
 		}
@@ -307,7 +314,7 @@ func (s *Store) Storing() (files int, problem error) {
 	return len(s.copying), problem
 }
 
-// HasCaughtUp reports whether the coordinator at an address has had every blob, at some time since it started.
+// HasCaughtUp reports whether the coordinator at an address has had every blob, and has failed to fetch none since.
 func (s *Store) HasCaughtUp(ctx context.Context, address string) bool {
 	peers := s.mirror.Member.Peers()
 	i := slices.IndexFunc(peers, func(peer *rpc.Client) bool { return peer.Address() == address })

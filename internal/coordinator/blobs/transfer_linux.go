@@ -1,7 +1,6 @@
 package blobs
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -11,10 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
@@ -22,11 +18,10 @@ import (
 )
 
 const (
-	partBytes = 1 << 20
+	// A part has at most partBytes. On a slow link parts shrink, so that each still comes in time.
+	partBytes, leastPartBytes = 1 << 20, 16 << 10
 	// partTimeout passes over a coordinator that is stopped or cut off.
 	partTimeout = 3 * time.Second
-	// holeBytes is the size of the runs of zeros that take no room in a copy, as they took none in a snapshot.
-	holeBytes = 64 << 10
 )
 
 // The calls between coordinators.
@@ -42,6 +37,7 @@ var (
 type partRequest struct {
 	Name   string `json:"name"`
 	Offset int64  `json:"offset"`
+	Size   int    `json:"size"`
 }
 
 type pullRequest struct {
@@ -60,7 +56,7 @@ func (m *Mirror) Register(mux *http.ServeMux, guard rpc.Guard) {
 	askCaughtUp.Handle(mux, limit, guard, func(_ context.Context, version uint64) (bool, error) { return m.isCaughtUp(version), nil })
 }
 
-// isCaughtUp stays true once it is, so that new blobs do not make a coordinator look unready.
+// isCaughtUp stays true until a fetch fails, so that new blobs do not make a coordinator look unready.
 func (m *Mirror) isCaughtUp(version uint64) bool {
 	if m.hasBefore.Load() > version {
 		m.hasCaughtUp.Store(true)
@@ -84,7 +80,10 @@ func (m *Mirror) getPart(_ context.Context, request partRequest) ([]byte, error)
 		return nil, err
 	}
 	defer file.Close()
-	data := make([]byte, partBytes)
+	if request.Size <= 0 || request.Size > partBytes {
+		request.Size = partBytes
+	}
+	data := make([]byte, request.Size)
 	n, err := file.ReadAt(data, request.Offset)
 	if errors.Is(err, io.EOF) {
 		err = nil
@@ -104,16 +103,19 @@ func (m *Mirror) fetch(ctx context.Context, name string, blob Blob) error {
 	}
 	done := m.fetching.DoChan(name, func() (any, error) {
 		own, err := describe(m.path(name))
-		if err != nil || !bytes.Equal(own.SHA256, blob.SHA256) {
+		if err != nil || !blob.matches(own) {
 			err = m.fetchFromAny(context.WithoutCancel(ctx), name, blob)
 		}
 		if err == nil {
-			m.sound.Store(name, true)
+			m.noteSound(name, blob)
 		}
-		return nil, err
+		return blob, err
 	})
 	select {
 	case result := <-done:
+		if result.Err == nil && blob.isStored() && !result.Val.(Blob).isStored() { // that fetch had no hash to check
+			return m.fetch(ctx, name, blob)
+		}
 		return result.Err
 	case <-ctx.Done():
 		return ctx.Err()
@@ -135,7 +137,7 @@ func (m *Mirror) fetchFromAny(ctx context.Context, name string, blob Blob) error
 	answers := make(chan first, len(peers))
 	for _, peer := range peers {
 		go func() {
-			data, err := partOf(ctx, peer, name, 0)
+			data, err := partOf(ctx, peer, partRequest{name, 0, leastPartBytes})
 			answers <- first{peer, data, err}
 		}()
 	}
@@ -157,10 +159,10 @@ func (m *Mirror) fetchFromAny(ctx context.Context, name string, blob Blob) error
 	return fmt.Errorf("%s: %w", name, failure)
 }
 
-func partOf(ctx context.Context, peer *rpc.Client, name string, offset int64) ([]byte, error) {
+func partOf(ctx context.Context, peer *rpc.Client, request partRequest) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, partTimeout)
 	defer cancel()
-	return getPart.Call(ctx, peer, partRequest{name, offset})
+	return getPart.Call(ctx, peer, request)
 }
 
 func (m *Mirror) copyFrom(ctx context.Context, from first, name string, blob Blob) error {
@@ -179,42 +181,53 @@ func (m *Mirror) copyFrom(ctx context.Context, from first, name string, blob Blo
 	}
 	defer draft.Close()
 	hash := sha256.New()
-	for offset, data := int64(0), from.data; ; {
-		hash.Write(data)
-		err = writeSparsely(draft.File, data, offset)
-		if offset += partBytes; err == nil && offset < blob.Size {
-			data, err = partOf(ctx, from.peer, name, offset)
-		}
-		if err != nil {
-			return err
-		}
-		if offset >= blob.Size {
-			break
-		}
-	}
-	if !bytes.Equal(hash.Sum(nil), blob.SHA256) {
-		return errDamaged
-	}
-	made := unix.NsecToTimespec(blob.Made.UnixNano())
-	err = errors.Join(draft.Truncate(blob.Size), unix.UtimesNano(fmt.Sprint("/proc/self/fd/", draft.Fd()), []unix.Timespec{made, made}))
+	rest := &download{ctx: ctx, peer: from.peer, next: partRequest{name, int64(len(from.data)), leastPartBytes}, end: blob.Size, unread: from.data}
+	size, err := draft.Fill(io.TeeReader(rest, hash), blob.Made)
 	if err != nil {
 		return err
+	}
+	if !blob.matches(Blob{Size: size, SHA256: hash.Sum(nil)}) {
+		return errDamaged
 	}
 	_ = os.Remove(m.path(name)) // a damaged copy; Commit fails if it stays
 	return draft.Commit(m.path(name))
 }
 
-func writeSparsely(file *os.File, data []byte, offset int64) error {
-	for block := range slices.Chunk(data, holeBytes) {
-		if slices.ContainsFunc(block, func(b byte) bool { return b != 0 }) {
-			_, err := file.WriteAt(block, offset)
-			if err != nil {
-				return err
-			}
+// A download reads a blob from another coordinator, in parts whose size follows the link's speed.
+type download struct {
+	ctx    context.Context
+	peer   *rpc.Client
+	next   partRequest
+	end    int64
+	unread []byte
+}
+
+func (d *download) Read(into []byte) (int, error) {
+	for len(d.unread) == 0 {
+		if d.next.Offset >= d.end {
+			return 0, io.EOF
 		}
-		offset += int64(len(block))
+		began := time.Now()
+		data, err := partOf(d.ctx, d.peer, d.next)
+		switch took := time.Since(began); {
+		case err != nil && (took < partTimeout || d.next.Size == leastPartBytes):
+			return 0, err
+		case err != nil:
+			d.next.Size = leastPartBytes
+			continue
+		case len(data) == 0:
+			return 0, io.EOF
+		case took < partTimeout/8:
+			d.next.Size = min(2*d.next.Size, partBytes)
+		case took > partTimeout/3:
+			d.next.Size = max(d.next.Size/2, leastPartBytes)
+		}
+		d.unread = data
+		d.next.Offset += int64(len(data))
 	}
-	return nil
+	n := copy(into, d.unread)
+	d.unread = d.unread[n:]
+	return n, nil
 }
 
 // describe puts a file on the disk, and returns its entry.

@@ -77,6 +77,11 @@ type (
 		Session string
 		Stop    uint64
 	}
+	// KeepPause is Keep for a pause by hand. Its hit is only where the snapshot opens.
+	KeepPause struct {
+		*Hit
+		Stop uint64
+	}
 )
 
 // What hosts and the crew report.
@@ -120,6 +125,8 @@ type (
 	Stored struct {
 		Job uint64
 		Err error
+		// HasOneCopy says that no other coordinator has the snapshot yet.
+		HasOneCopy bool
 	}
 )
 

@@ -51,6 +51,7 @@ type job struct {
 	awaitsCopy bool // its first, which cannot begin while a step runs some process
 	isParting  bool // its user has vanished
 	lostAgent  bool // in a recorded step, which has ended its record
+	hasOneCopy bool // as in Stored
 }
 
 func (j *job) copies() bool { return !j.copyBy.IsZero() }
@@ -144,6 +145,14 @@ func (m *Machine) keep(e Keep) {
 	case m.mayChange(Change{User: e.User}):
 		m.beginJob(api.JobKeep, Holder{e.Name, e.Session}, m.current, copyLimit)
 	}
+}
+
+func (m *Machine) keepPause(e KeepPause) {
+	if !m.isHeld() || m.step != nil || m.stop != e.Stop {
+		m.emit(Refused{rpc.Errorf(rpc.Conflict, "that pause has ended")})
+		return
+	}
+	m.beginJob(api.JobKeep, e.Holder, e.Hit, copyLimit)
 }
 
 func (m *Machine) isBeingKept(hit *Hit) bool {
@@ -282,6 +291,7 @@ func (m *Machine) store(j *job) {
 
 func (m *Machine) stored(e Stored) {
 	if j := m.findJob(func(j *job) bool { return j.id == e.Job && j.storing }); j != nil {
+		j.hasOneCopy = e.HasOneCopy
 		m.endJob(j, e.Err)
 	}
 }
@@ -295,6 +305,8 @@ func (m *Machine) endJob(j *job, err error) {
 	outcome := "; its stop was kept, and reads with --hit " + j.hit.ID
 	if err != nil {
 		outcome = "; its stop could not be kept: " + err.Error()
+	} else if j.hasOneCopy {
+		outcome = "; its stop reads with --hit " + j.hit.ID + ", but is safe only once `lull hits` no longer calls it storing"
 	}
 	m.notice = strings.Replace(m.notice, keepingNotice(j.hit), outcome, 1)
 	m.beforeLapse.notice = strings.Replace(m.beforeLapse.notice, keepingNotice(j.hit), outcome, 1)

@@ -103,6 +103,8 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.emit(Stop{e})
 	case Announce:
 		m.announce(e)
+	case KeepPause:
+		m.keepPause(e)
 	case Adopt:
 		m.adopt(e.Hit)
 	case Withdraw:

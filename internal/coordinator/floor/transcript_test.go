@@ -95,7 +95,7 @@ func (s *stage) do(command string) {
 	case "stored":
 		s.send(Stored{Job: job})
 	case "not-stored":
-		s.send(Stored{job, errors.New("the disk is full")})
+		s.send(Stored{Job: job, Err: errors.New("the disk is full")})
 	case "withdraw":
 		s.send(Withdraw{[]hostapi.Start{hit("").At}})
 	case "pause":

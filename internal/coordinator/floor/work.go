@@ -122,7 +122,7 @@ func (f *Floor) work(effect Effect, outcome *Outcome) {
 		ctx := f.renew(j)
 		j.enqueue(func() {
 			kept, err := j.taker.Store(ctx, e)
-			_, _ = f.Ask(Stored{e.Job, err}, func() error {
+			_, _ = f.Ask(Stored{Job: e.Job, Err: err, HasOneCopy: kept.Storing}, func() error {
 				if f.jobs[e.Job] != nil {
 					j.kept = kept
 				}

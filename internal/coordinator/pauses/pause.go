@@ -39,7 +39,7 @@ type Service struct {
 	Breakpoints *breakpoints.Service
 	Steps       *steps.Service
 	// KeepPause stores a snapshot of a fleet that was paused by hand.
-	KeepPause func(context.Context) (api.Hit, error)
+	KeepPause func(ctx context.Context, stop uint64) (api.Hit, error)
 
 	// IdleLimit is how long a user who does nothing may keep others waiting.
 	IdleLimit time.Duration
@@ -146,7 +146,7 @@ func (c *Service) Resume(ctx context.Context, request api.ContinueRequest) (api.
 // keepStop leaves the stop as it is, so that one which cannot be kept is not lost.
 func (c *Service) keepStop(ctx context.Context, stop uint64) (api.Hit, error) {
 	if state := c.Floor.State(); state.State == api.Paused && state.Hit == nil && state.Stop == stop {
-		kept, err := c.KeepPause(ctx)
+		kept, err := c.KeepPause(ctx, stop)
 		return kept, notKept(err)
 	}
 	who := access.CallerOf(ctx)

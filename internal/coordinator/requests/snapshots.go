@@ -3,6 +3,7 @@ package requests
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -39,61 +40,61 @@ func (c *Service) TakeSnapshot(ctx context.Context, request api.TakeRequest) (ta
 }
 
 // KeepPause stores a snapshot of the whole fleet, which must stay paused until all of it is copied.
-func (c *Service) KeepPause(ctx context.Context) (api.Hit, error) {
-	standstill := c.Floor.Standstill()
-	hit, err := c.takeGroup(ctx, api.AnyGroup)
+func (c *Service) KeepPause(ctx context.Context, stop uint64) (api.Hit, error) {
+	opening, members, err := c.planGroup(ctx, api.AnyGroup)
 	if err != nil {
-		return hit, err
+		return api.Hit{}, err
 	}
-	if c.Floor.Standstill() != standstill {
-		return hit, rpc.Errorf(rpc.Conflict, "the pause ended meanwhile, so the processes of hit %s may be of different moments", hit.ID)
-	}
-	kept, err := c.Stacks.Stored(ctx, hit.ID)
-	if kept == nil {
-		return hit, cmp.Or(err, c.Stacks.NoSnapshot(hit.ID))
-	}
-	return kept.Moments[0].Hit, nil
+	return c.Taking.KeepPause(ctx, access.CallerOf(ctx).Holder(), stop, c.hitAt(ctx, opening), append([]taking.Root{opening.root()}, members...))
 }
+
+// A flawError says why a copy does not show its request.
+type flawError struct{ error }
 
 // takeRequest tries again if a copy does not show the request. Nothing holds that, so its goroutine may serve the
 // next by then. And a copy does not wait for a thread that has no core, so it may lack the place of one that computes.
-func (c *Service) takeRequest(ctx context.Context, id string) (api.Hit, error) {
+func (c *Service) takeRequest(ctx context.Context, id string) (hit api.Hit, err error) {
 	const attempts = 10
-	var flaw error
 	for range attempts {
-		hit, innermost, err := c.copyRequest(ctx, id)
-		if err != nil {
+		hit, err = c.copyRequest(ctx, id)
+		if !errors.As(err, new(flawError)) {
 			return hit, err
 		}
-		flaw = c.checkCopy(ctx, hit, innermost)
-		if flaw == nil {
-			return hit, nil
-		}
-		_, _ = c.Taking.Discard(context.WithoutCancel(ctx), api.HitRequest{Hit: hit.ID}) // or else it was never stored
 	}
-	return api.Hit{}, rpc.Errorf(rpc.Conflict, "none of %d copies showed request %s (%v); `lull pause` first, or use `break --snapshot`", attempts, id, flaw)
+	return api.Hit{}, rpc.Errorf(rpc.Conflict, "none of %d copies showed request %s (%v); `lull pause` first, or use `break --snapshot`", attempts, id, err)
 }
 
-func (c *Service) checkCopy(ctx context.Context, hit api.Hit, innermost token.RequestID) error {
-	isServed, err := stacks.ReadKept(ctx, c.Stacks, hit.ID, readerapi.Serves, innermost)
+// checkCopy makes sure that the request was still in a stage when that was copied. A goroutine that works for
+// many requests may have gone on to another's job, so its stack must lead to this one's handler.
+func (c *Service) checkCopy(ctx context.Context, hit api.Hit, at stage) error {
+	isServed, err := stacks.ReadKept(ctx, c.Stacks, hit.ID, readerapi.Serves, at.ID)
 	if !isServed {
-		return cmp.Or(err, fmt.Errorf("it left %s just before that was copied", hit.Process))
+		return flawError{cmp.Or(err, fmt.Errorf("it left %s just before that was copied", hit.Process))}
 	}
-	_, err = c.Stacks.GetStack(ctx, api.StackRequest{Hit: hit.ID})
-	return err
+	stack, err := c.Stacks.GetStack(ctx, api.StackRequest{Hit: hit.ID})
+	if err != nil {
+		return flawError{err}
+	}
+	isHandlers := func(frame api.Frame) bool {
+		return frame.Place.Incarnation == at.process.Incarnation && frame.Place.Goroutine == int64(at.Workers[0].Goroutine.ID)
+	}
+	if !at.isHandler() && !slices.ContainsFunc(stack.Frames, isHandlers) {
+		return flawError{fmt.Errorf("its goroutine in %s went on to other work just before that was copied", hit.Process)}
+	}
+	return nil
 }
 
-func (c *Service) copyRequest(ctx context.Context, id string) (api.Hit, token.RequestID, error) {
+func (c *Service) copyRequest(ctx context.Context, id string) (api.Hit, error) {
 	named, err := c.survey(ctx).find(id)
 	if err != nil {
-		return api.Hit{}, token.RequestID{}, err
+		return api.Hit{}, err
 	}
 	way := named.descend()
 	innermost := way.innermost()
 	hit := c.hitAt(ctx, innermost)
 	hit.Trace = c.describe(way).Trace
-	hit, err = c.Taking.TakeNow(ctx, access.CallerOf(ctx).Holder(), hit, innermost.root())
-	return hit, innermost.ID, err
+	check := func() error { return c.checkCopy(ctx, hit, innermost) }
+	return c.Taking.TakeNow(ctx, access.CallerOf(ctx).Holder(), hit, check, innermost.root())
 }
 
 // find returns the request with an id, or the call that is made for one.
@@ -109,28 +110,50 @@ func (s survey) find(id string) (*hop, error) {
 	return nil, rpc.Errorf(rpc.NotFound, "no request %.80q is in flight; it may have ended, and `lull requests` lists the others", id)
 }
 
+// takeGroup opens in a request's handler if the goroutine that worked for that has gone on.
 func (c *Service) takeGroup(ctx context.Context, group string) (api.Hit, error) {
-	members, err := c.Hosts.Pick("", group)
+	opening, members, err := c.planGroup(ctx, group)
 	if err != nil {
 		return api.Hit{}, err
+	}
+	for {
+		hit := c.hitAt(ctx, opening)
+		check := func() error {
+			if opening.isHandler() {
+				return nil
+			}
+			return c.checkCopy(ctx, hit, opening)
+		}
+		taken, err := c.Taking.TakeNow(ctx, access.CallerOf(ctx).Holder(), hit, check, append([]taking.Root{opening.root()}, members...)...)
+		if !errors.As(err, new(flawError)) {
+			return taken, err
+		}
+		opening.worker = &opening.Workers[0]
+	}
+}
+
+// planGroup returns where a snapshot of a group opens, and its members.
+func (c *Service) planGroup(ctx context.Context, group string) (_ stage, roots []taking.Root, _ error) {
+	members, err := c.Hosts.Pick("", group)
+	if err != nil {
+		return stage{}, nil, err
 	}
 	first := slices.IndexFunc(members, func(m hosts.Resident) bool { return m.Build != "" })
 	switch {
 	case first < 0:
-		return api.Hit{}, rpc.Errorf(rpc.Failed, "%s cannot be read: %s", members[0].Name, members[0].Note)
+		return stage{}, nil, rpc.Errorf(rpc.Failed, "%s cannot be read: %s", members[0].Name, members[0].Note)
 	case len(members) > maxProcesses:
-		return api.Hit{}, rpc.Errorf(rpc.Invalid, "a snapshot has at most %d processes, and not %d; take one of a smaller --group, or of a --request", maxProcesses, len(members))
+		return stage{}, nil, rpc.Errorf(rpc.Invalid, "a snapshot has at most %d processes, and not %d; take one of a smaller --group, or of a --request", maxProcesses, len(members))
 	}
 	const mainGoroutine = 1
 	opening := stage{&hop{process: members[first]}, &hostapi.FlightWorker{Worker: token.Worker{Goroutine: token.Goroutine{ID: mainGoroutine}}}}
 	if stuck, found := c.survey(ctx).oldestIn(group); found {
 		opening = stuck
 	}
-	roots := []taking.Root{opening.root()}
 	for _, member := range members {
 		roots = append(roots, taking.Root{Incarnation: member.Incarnation})
 	}
-	return c.Taking.TakeNow(ctx, access.CallerOf(ctx).Holder(), c.hitAt(ctx, opening), roots...)
+	return opening, roots, nil
 }
 
 // oldestIn returns the deepest stage in a group of the oldest request that is stuck there.
@@ -143,6 +166,11 @@ func (s survey) oldestIn(group string) (_ stage, found bool) {
 		}
 	}
 	return stage{}, false
+}
+
+// isHandler is also true of a goroutine that works for no request.
+func (s stage) isHandler() bool {
+	return len(s.Workers) == 0 || s.worker.Goroutine == s.Workers[0].Goroutine
 }
 
 func (s stage) root() taking.Root {

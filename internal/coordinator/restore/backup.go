@@ -23,7 +23,7 @@ import (
 )
 
 // A backup is a tar archive in zstd, whose checksum shows damage. It has these, by their names in a home: idFile, the key,
-// the database, and the folders. Its entries' time is that of the database.
+// the database, and the folders. The folders' files have their own times, and the rest that of the database.
 const idFile = "lull-backup-1"
 
 func folders(h home.Home) []string { return []string{h.Snapshots(), h.Builds(), h.Sources()} }
@@ -96,7 +96,9 @@ func (b *Backups) write(to io.Writer, id string) error {
 	a.addBytes(b.Home.Path(idFile), []byte(id))
 	a.addBytes(b.Home.Identity(), b.Key)
 	// The files come after the database, so they have all that it names, but for any that has been discarded since.
-	err = b.DB.Export(func(_ *store.Tx, size int64, bytes io.WriterTo) { a.add(b.Home.CoordinatorDB(), size, bytes.WriteTo) })
+	err = b.DB.Export(func(_ *store.Tx, size int64, bytes io.WriterTo) {
+		a.add(b.Home.CoordinatorDB(), size, a.at, bytes.WriteTo)
+	})
 	for _, folder := range folders(b.Home) {
 		err = cmp.Or(err, a.err, filepath.WalkDir(folder, a.addFile))
 	}
@@ -114,10 +116,10 @@ type archive struct {
 	err  error
 }
 
-func (a *archive) add(path string, size int64, write func(io.Writer) (int64, error)) {
+func (a *archive) add(path string, size int64, changed time.Time, write func(io.Writer) (int64, error)) {
 	name, err := filepath.Rel(string(a.home), path)
 	if a.err = cmp.Or(a.err, err); a.err == nil {
-		a.err = a.WriteHeader(&tar.Header{Name: filepath.ToSlash(name), Size: size, Mode: 0o600, ModTime: a.at})
+		a.err = a.WriteHeader(&tar.Header{Name: filepath.ToSlash(name), Size: size, Mode: 0o600, ModTime: changed, Format: tar.FormatPAX})
 	}
 	if a.err == nil {
 		_, a.err = write(a.Writer)
@@ -125,7 +127,7 @@ func (a *archive) add(path string, size int64, write func(io.Writer) (int64, err
 }
 
 func (a *archive) addBytes(path string, data []byte) {
-	a.add(path, int64(len(data)), func(to io.Writer) (int64, error) {
+	a.add(path, int64(len(data)), a.at, func(to io.Writer) (int64, error) {
 		n, err := to.Write(data)
 		return int64(n), err
 	})
@@ -149,7 +151,7 @@ func (a *archive) copyFile(path string) error {
 	defer file.Close()
 	info, err := file.Stat()
 	if err == nil {
-		a.add(path, info.Size(), func(to io.Writer) (int64, error) { return io.CopyN(to, file, info.Size()) })
+		a.add(path, info.Size(), info.ModTime(), func(to io.Writer) (int64, error) { return io.CopyN(to, file, info.Size()) })
 	}
 	return err
 }

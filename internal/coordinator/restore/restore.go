@@ -83,14 +83,14 @@ func unpack(entries *tar.Reader, into home.Home) error {
 		if entry.Typeflag != tar.TypeReg || !filepath.IsLocal(entry.Name) {
 			return fmt.Errorf("%q is no file of a coordinator's", entry.Name)
 		}
-		err = unpackFile(entries, into.Path(entry.Name))
+		err = unpackFile(entries, into.Path(entry.Name), entry.ModTime)
 		if err != nil {
 			return err
 		}
 	}
 }
 
-func unpackFile(from io.Reader, path string) error {
+func unpackFile(from io.Reader, path string, changed time.Time) error {
 	err := statefile.MakeFolder(filepath.Dir(path))
 	if err != nil {
 		return err
@@ -100,7 +100,7 @@ func unpackFile(from io.Reader, path string) error {
 		return err
 	}
 	defer draft.Close()
-	_, err = io.Copy(draft, from)
+	_, err = draft.Fill(from, changed)
 	if err != nil {
 		return err
 	}

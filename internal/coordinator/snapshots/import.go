@@ -61,10 +61,10 @@ func (s *Store) Import(from *bufio.Reader, wasRemoved func(name string) bool) er
 	if err := os.Remove(s.path(k)); err != nil && !errors.Is(err, fs.ErrNotExist) { // it could not be read
 		return err
 	}
-	if err := errors.Join(setTime(draft.File, h.Finished), draft.Commit(s.path(k))); err != nil {
+	if err := errors.Join(draft.SetTime(h.Finished), draft.Commit(s.path(k))); err != nil {
 		return err
 	}
-	s.evict(s.admit(k, h.Finished, &Kept{Manifest: snapshot.Manifest{Owner: k.Owner}})) // it may itself be the oldest
+	s.takeUp(k, h.Finished)
 	return nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,11 +27,6 @@ func freeBytes(dir string) int64 {
 		return 0
 	}
 	return int64(disk.Bavail) * disk.Bsize
-}
-
-func setTime(file *os.File, to time.Time) error {
-	at := unix.NsecToTimeval(to.UnixNano())
-	return unix.Futimes(int(file.Fd()), []unix.Timeval{at, at})
 }
 
 func punchHole(file *os.File, offset, size int64) error {

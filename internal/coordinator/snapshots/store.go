@@ -55,12 +55,16 @@ type Builds interface {
 type Store struct {
 	dir    string
 	limits Limits
-	builds Builds
+	// hasDefaultQuota says that nobody chose limits.Bytes, so it is no reason to drop what was stored under another.
+	hasDefaultQuota bool
+	builds          Builds
 	// removing tells the other coordinators, before a file is deleted.
 	removing func(name string) error
 	arrivals uint64     // see TakeArrivals
 	taking   sync.Mutex // guards that, and is taken before mu
 	audit    func(user, action, detail string)
+	// confirming makes each call of Confirm wait for the removals of the one before. It is taken before mu.
+	confirming sync.Mutex
 
 	mu      sync.Mutex // no file is touched under it
 	byName  map[string]*Kept
@@ -81,6 +85,8 @@ type Kept struct {
 	needs    []string // builds
 	finished time.Time
 	draft    *statefile.Draft
+
+	isUnconfirmed bool // guarded by the store: it is finished, and Confirm has yet to find it safe
 }
 
 // Open takes up the snapshots in a folder, which is made when it is needed.
@@ -110,9 +116,10 @@ func Open(dir string, limits Limits, builds Builds, removing func(name string) e
 		for _, k := range s.byName {
 			room += k.size
 		}
-		s.limits.Bytes = defaultQuota(room)
+		s.limits.Bytes, s.hasDefaultQuota = defaultQuota(room), true
+	} else {
+		s.fit()
 	}
-	s.fit()
 	return s
 }
 
@@ -131,7 +138,11 @@ func load(path string) (k *Kept, finished time.Time, _ error) {
 		return nil, finished, err
 	}
 	k = &Kept{Manifest: *manifest, Name: info.Name(), size: min(info.Size(), allocated(info)), end: info.Size(), needs: manifest.Builds()}
-	return k, info.ModTime(), nil
+	if k.Finished.IsZero() {
+		return k, info.ModTime(), nil
+	}
+	k.size = k.end - k.Dropped
+	return k, k.Finished, nil
 }
 
 // TakeArrivals takes up the files that have come from other coordinators, if their count has changed.
@@ -148,14 +159,22 @@ func (s *Store) TakeArrivals(count uint64) {
 			continue
 		}
 		if k, finished, err := load(filepath.Join(s.dir, entry.Name())); err == nil { // Open has told of any other
-			s.evict(s.admit(k, finished, &Kept{Manifest: snapshot.Manifest{Owner: k.Owner}}))
+			s.takeUp(k, finished)
 		}
 	}
 }
 
-// index needs s.mu, once the store is open.
+// index needs s.mu, once the store is open. Of two snapshots of one stop, the newer is found, and the older stays until Confirm.
 func (s *Store) index(k *Kept, finished time.Time) {
-	k.finished, k.draft = finished, nil
+	if k.finished.IsZero() { // it is read with no lock from then on
+		k.finished, k.draft = finished, nil
+	}
+	if other := s.byHit[k.ID()]; other != nil {
+		if other.finished.After(finished) {
+			k = other
+		}
+		k.isUnconfirmed = true
+	}
 	for _, moment := range k.Moments {
 		s.byHit[moment.Hit.ID] = k
 	}
@@ -217,8 +236,11 @@ func (s *Store) Drop(k *Kept, blocks []snapshot.Block) {
 }
 
 // Finish stores a snapshot's manifest. It can be found once it and its builds are safe on the disk.
-// Only then do older snapshots go to make room, so one that fails costs nothing.
+// No older snapshot goes before Confirm, so one that fails or is lost costs nothing.
 func (s *Store) Finish(k *Kept) error {
+	s.mu.Lock()
+	k.Finished, k.Dropped = time.Now().Truncate(time.Microsecond), k.end-k.size
+	s.mu.Unlock()
 	places, err := s.Append(k, k.Ending())
 	if err != nil {
 		return err
@@ -237,33 +259,26 @@ func (s *Store) Finish(k *Kept) error {
 	if err := syncs.Wait(); err != nil {
 		return fmt.Errorf("storing its binaries: %w", err)
 	}
-	finished := time.Now().Truncate(time.Microsecond) // as its file has it, for a restart or another coordinator
-	if err := errors.Join(setTime(draft.File, finished), draft.Commit(s.path(k))); err != nil {
+	if err := errors.Join(draft.SetTime(k.Finished), draft.Commit(s.path(k))); err != nil {
 		return err
 	}
-	evicted := s.admit(k, finished, k)
+	s.mu.Lock()
+	k.isUnconfirmed = true
+	s.index(k, k.Finished)
+	s.mu.Unlock()
 	_ = draft.Close() // it has been synced
-	s.evict(evicted)
 	return nil
 }
 
-func (s *Store) evict(evicted []*Kept) {
-	for _, old := range evicted {
-		_ = s.erase(old, old.Owner, "snapshot dropped for room") // the next leader does it again
-	}
-}
-
-// admit lists a snapshot, and unlists those that must make room, which newest never does.
-func (s *Store) admit(k *Kept, finished time.Time, newest *Kept) (evicted []*Kept) {
+// takeUp lists a snapshot that was stored elsewhere. Under a quota that was given, it may itself be the oldest, and go.
+func (s *Store) takeUp(k *Kept, finished time.Time) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.byName[k.Name] = k
 	s.index(k, finished)
-	for old := s.inTheWay(newest); old != nil; old = s.inTheWay(newest) {
-		s.unlist(old)
-		evicted = append(evicted, old)
+	s.mu.Unlock()
+	if !s.hasDefaultQuota {
+		s.makeRoom(&Kept{Manifest: snapshot.Manifest{Owner: k.Owner}})
 	}
-	return evicted
 }
 
 // unlist needs s.mu.
@@ -272,6 +287,11 @@ func (s *Store) unlist(k *Kept) {
 		s.removed[k.Name] = time.Now()
 	}
 	maps.DeleteFunc(s.byHit, func(_ string, other *Kept) bool { return other == k })
+	for _, older := range s.byName {
+		if k.isUnconfirmed && older.draft == nil && older.ID() == k.ID() {
+			s.index(older, older.finished)
+		}
+	}
 }
 
 // Remove deletes a snapshot. If it was finished, the audit log says who did, or whose it was.
@@ -319,8 +339,13 @@ func (s *Store) List() []*Kept {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	list := slices.DeleteFunc(slices.Collect(maps.Values(s.byName)), func(k *Kept) bool { return k.finished.IsZero() })
-	slices.SortFunc(list, func(a, b *Kept) int { return a.finished.Compare(b.finished) })
+	slices.SortFunc(list, compareAges)
 	return list
+}
+
+// compareAges puts the older first. An earlier release's backup gives all its snapshots one time.
+func compareAges(a, b *Kept) int {
+	return cmp.Or(a.finished.Compare(b.finished), a.Moments[0].Hit.Time.Compare(b.Moments[0].Hit.Time))
 }
 
 // Find returns the snapshot that has a hit or a step, or nil.

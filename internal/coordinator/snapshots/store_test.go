@@ -26,6 +26,7 @@ func put(s *Store, owner, hit string, size int) error {
 	if err != nil {
 		_ = s.Remove(k, "", "") // a draft's never fails
 	}
+	s.Confirm(func(*Kept) bool { return true })
 	return err
 }
 

@@ -79,7 +79,7 @@ func (c *Service) Stored(ctx context.Context, hit string) (*snapshots.Kept, erro
 
 // KeptAs is stored for a user who wants to read. To others, a stop that was kept unasked has only its recorded stack.
 func (c *Service) KeptAs(ctx context.Context, hit string) (*snapshots.Kept, error) {
-	if job := c.Floor.JobOf(hit); job != nil && job.Kind == api.JobRescue && job.User != access.CallerOf(ctx).Name {
+	if job := c.Floor.JobOf(hit); job != nil && job.Kind == api.JobRescue && job.User != access.CallerOf(ctx).Name && !MayRead(ctx, c.Snapshots.Find(hit)) {
 		return nil, nil
 	}
 	kept, err := c.Stored(ctx, hit)

@@ -53,6 +53,9 @@ func (c *Service) settle(ctx context.Context, records []hostapi.HitRecord) {
 		if err != nil {
 			return
 		}
+		if record.Storing && taken.Storing {
+			continue
+		}
 		if !record.Storing && !taken.Kept && c.Floor.JobOf(record.ID) == nil { // its host may yet return with it, but it has lost its place
 			record.MissedTurn, taken.Note = true, "no snapshot was kept: its host fell silent just after the pass"
 		}

@@ -165,7 +165,8 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 
 // moment describes what was gathered. Place gives the block of each copy, or why it has none.
 func (g *gathering) moment(place func(*copied) (snapshot.Block, error)) snapshot.Moment {
-	moment := snapshot.Moment{Hit: g.hit.Hit, Incarnation: g.hit.At.Incarnation, Thread: g.thread, Callers: g.walk.callers, Unasked: g.walk.unasked}
+	moment := snapshot.Moment{Hit: g.hit.Hit, Incarnation: g.hit.At.Incarnation, Thread: g.thread, Callers: g.walk.callers}
+	moment.Unasked = g.walk.unasked || g.walk.isLate || g.walk.isUnheld
 	_, moment.Running = g.hit.Reading.(*sighting)
 	for _, c := range g.members {
 		member, err := snapshot.Member{Process: c.Process}, c.failure

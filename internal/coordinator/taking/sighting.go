@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -11,6 +13,7 @@ import (
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/token"
 )
@@ -29,6 +32,20 @@ type sighting struct {
 	walk
 	at      hostapi.Start
 	glanced map[uint64]*glanced // by incarnation; guarded by the walk until its work is over
+	// approval, if it is not nil, says whether the snapshot is to be stored, once that can be read.
+	approval chan bool
+}
+
+func (s *sighting) isApproved(ctx context.Context) bool {
+	if s.approval == nil {
+		return true
+	}
+	select {
+	case isApproved := <-s.approval:
+		return isApproved
+	case <-ctx.Done():
+		return false
+	}
 }
 
 type glanced struct {
@@ -82,8 +99,12 @@ func (s *sighting) take(ctx context.Context, process hosts.Resident, request hos
 // drop ends the glances, which would otherwise expire.
 func (s *sighting) drop(ctx context.Context) {
 	for _, g := range s.glanced {
-		go hosts.Ask(ctx, hostapi.DropDump, g.Resident, g.request.Name) //nolint:errcheck // as above
+		g.drop(ctx)
 	}
+}
+
+func (g *glanced) drop(ctx context.Context) {
+	go hosts.Ask(ctx, hostapi.DropDump, g.Resident, g.request.Name) //nolint:errcheck // or else it expires
 }
 
 // Sight answers the call of that name.
@@ -127,6 +148,7 @@ func (c *Service) KeepSighting(ctx context.Context, verdict hostapi.SightingVerd
 		s.drop(c.Ctx)
 	case isKnown:
 		if !verdict.IsInTime {
+			s.isLate = true
 			s.noteLate()
 		}
 		by := access.HolderOf(c.Reach.Orders.Get().Intents.ByID[verdict.Hit.Breakpoint])
@@ -140,7 +162,6 @@ func (c *Service) KeepSighting(ctx context.Context, verdict hostapi.SightingVerd
 
 // noteLate says that the request went on too soon. So a call that had returned by its glance may have been in flight at the hit.
 func (s *sighting) noteLate() {
-	s.unasked = true
 	for _, g := range s.glanced {
 		if g.returned {
 			g.err = errTooLate
@@ -155,16 +176,44 @@ func (c *Service) adopt(s *sighting, by floor.Holder, hit api.Hit) {
 // A Root is a process to copy. If G is not zero, it is the address of a goroutine whose request's other processes are copied too.
 type Root struct{ Incarnation, G uint64 }
 
+func (r Root) request() hostapi.DumpRequest {
+	return hostapi.DumpRequest{Start: hostapi.Start{Incarnation: r.Incarnation}, G: r.G}
+}
+
+// dropFormerServers leaves out the processes whose only part in an unheld request was a call that ended while they were being forked.
+// Their copies would take the quota from older snapshots, and hardly ever show that call.
+func (s *sighting) dropFormerServers(ctx context.Context, roots []Root) {
+	servers := slices.DeleteFunc(slices.Collect(maps.Values(s.glanced)), func(g *glanced) bool {
+		id := g.request.Incarnation
+		return len(g.request.Goroutines) == 0 || slices.ContainsFunc(roots, func(r Root) bool { return r.Incarnation == id }) ||
+			slices.ContainsFunc(s.callers, func(l token.Link) bool { return uint64(l.Incarnation) == id })
+	})
+	calls := slices.Collect(maps.Keys(s.hasServer))
+	for i, hasEnded := range reach.Each(servers, func(g *glanced) bool {
+		parts, err := s.serving(ctx, g.Link, calls)
+		return err == nil && !slices.ContainsFunc(parts, func(part hostapi.Serves) bool { return part.Incarnation == g.request.Incarnation })
+	}) {
+		if hasEnded {
+			delete(s.glanced, servers[i].request.Incarnation)
+			servers[i].drop(context.WithoutCancel(ctx))
+		}
+	}
+}
+
 // TakeNow takes a snapshot with no breakpoint and no pause, and lists its hit, which is in the first root. It returns once that can be read.
-func (c *Service) TakeNow(ctx context.Context, by floor.Holder, hit api.Hit, roots ...Root) (api.Hit, error) {
+// Check reads it first. If that fails, so does TakeNow, and nothing is stored or listed.
+func (c *Service) TakeNow(ctx context.Context, by floor.Holder, hit api.Hit, check func() error, roots ...Root) (api.Hit, error) {
 	sight, cancel := context.WithTimeout(ctx, sightLimit)
 	defer cancel()
 	s := c.newSighting(hostapi.Start{Incarnation: roots[0].Incarnation})
 	for _, root := range roots {
-		s.take(sight, c.Hosts.Find(root.Incarnation), hostapi.DumpRequest{Start: hostapi.Start{Incarnation: root.Incarnation}, G: root.G})
+		s.take(sight, c.Hosts.Find(root.Incarnation), root.request())
 	}
 	s.work.Wait()
-	s.noteLate() // nothing has held the request
+	s.dropFormerServers(sight, roots)
+	s.isUnheld, s.approval = true, make(chan bool, 1)
+	defer close(s.approval)
+	s.noteLate()
 	hit.Kind = api.HitSnapshot
 	c.adopt(s, by, hit)
 	taken, err := c.awaitReadableHit(c.Ctx, hit.ID)
@@ -174,9 +223,17 @@ func (c *Service) TakeNow(ctx context.Context, by floor.Holder, hit api.Hit, roo
 	if !taken.Kept {
 		return api.Hit{}, rpc.Errorf(rpc.Failed, "%s", taken.Note)
 	}
+	if err := check(); err != nil {
+		s.approval <- false
+		if job := c.Floor.JobOf(hit.ID); job != nil {
+			_, _ = job.Await(ctx) // it fails, and no list has it from then on
+		}
+		return api.Hit{}, err
+	}
+	s.approval <- true
 	record := taken.Of(hostapi.HitRecord{Hit: hit})
 	go func() {
-		outcome, err := c.awaitOutcome(c.Ctx, hit.ID)
+		outcome, err := c.awaitFinalOutcome(c.Ctx, hit.ID)
 		if err == nil {
 			c.Hits.KeepSoon(hit.Host, outcome.Of(record), func(error) {}) // the database reports its own trouble
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -62,7 +63,18 @@ func (c *Service) AwaitStored(ctx context.Context, hit string) (hostapi.Taken, e
 	if _, err := c.Reach.Calling(ctx); err != nil {
 		return hostapi.Taken{}, err
 	}
-	return c.awaitOutcome(ctx, hit)
+	return c.awaitFinalOutcome(ctx, hit)
+}
+
+// awaitFinalOutcome waits until a snapshot is safe or gone.
+func (c *Service) awaitFinalOutcome(ctx context.Context, hit string) (hostapi.Taken, error) {
+	const period = 250 * time.Millisecond
+	for ; ctx.Err() == nil; notify.Sleep(ctx, period) {
+		if taken, err := c.awaitOutcome(ctx, hit); err != nil || !taken.Storing {
+			return taken, err
+		}
+	}
+	return hostapi.Taken{}, ctx.Err()
 }
 
 var errRestarted = errors.New("the coordinator restarted")
@@ -74,7 +86,7 @@ func (c *Service) awaitOutcome(ctx context.Context, hit string) (hostapi.Taken, 
 	}
 	c.Snapshots.TakeArrivals(c.Blobs.Arrivals()) // the last leader may have stored it
 	if kept := c.Snapshots.Find(hit); kept != nil {
-		return hostapi.Taken{Kept: true, Note: kept.Moments[0].Hit.Note, LetGo: kept.Moments[0].Hit.LetGo}, nil
+		return hostapi.Taken{Kept: true, Storing: !c.IsSafe(kept), Note: kept.Moments[0].Hit.Note, LetGo: kept.Moments[0].Hit.LetGo}, nil
 	}
 	if failure == nil { // it has been discarded since
 		return hostapi.Taken{Kept: true}, nil
@@ -82,16 +94,17 @@ func (c *Service) awaitOutcome(ctx context.Context, hit string) (hostapi.Taken, 
 	return hostapi.Taken{Note: "no snapshot was kept: " + failure.Error(), LetGo: isFault(failure)}, ctx.Err()
 }
 
-// isFault reports whether a snapshot was lost with a daemon, a host or a pause. The next one may then do better, as it would not on a full disk.
+// isFault reports whether a snapshot was lost with a daemon, a host or a pause, or to others that were being stored. The next one may then do better, as it would not on a full disk.
 func isFault(failure error) bool {
 	var coded *rpc.Error
 	if errors.As(failure, &coded) {
 		return slices.Contains([]rpc.Code{rpc.Unavailable, rpc.NotFound, rpc.Conflict, readerapi.HostSilent}, coded.Code)
 	}
-	return errors.Is(failure, errRestarted) || errors.Is(failure, floor.ErrPauseEnded) || errors.Is(failure, context.Canceled)
+	return errors.Is(failure, errRestarted) || errors.Is(failure, snapshots.ErrBusy) || errors.Is(failure, floor.ErrPauseEnded) || errors.Is(failure, context.Canceled)
 }
 
 func (c *Service) GetBlock(_ context.Context, request readerapi.BlockRequest) ([]byte, error) {
+	c.Blobs.NoteReading(blobs.Snapshots + request.File)
 	return c.Snapshots.Read(request.File, request.Block)
 }
 
@@ -102,7 +115,7 @@ func (c *Service) GetSnapshots(ctx context.Context, _ api.None) (list api.Snapsh
 	list.Incomplete = c.Recovery.MissingSnapshots()
 	for _, kept := range c.Snapshots.List() {
 		about := c.Snapshots.Describe(kept)
-		about.Hit.Storing = !c.Blobs.HasStored(kept.Name, about.Builds)
+		about.Hit.Storing = !c.IsSafe(kept)
 		list.Snapshots = append(list.Snapshots, about)
 	}
 	return list, nil
@@ -209,7 +222,11 @@ func (c *Service) Discard(ctx context.Context, request api.HitRequest) (api.Snap
 	if err != nil {
 		return api.Snapshot{}, err
 	}
-	return c.Snapshots.Describe(kept), c.Snapshots.Remove(kept, access.CallerOf(ctx).Name, "discard snapshot")
+	about := c.Snapshots.Describe(kept)
+	for owner := kept.Owner; kept != nil && kept.Owner == owner && err == nil; kept = c.Snapshots.Find(request.Hit) { // and any that it was about to replace
+		err = c.Snapshots.Remove(kept, access.CallerOf(ctx).Name, "discard snapshot")
+	}
+	return about, err
 }
 
 func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part api.SavedPart, _ error) {
@@ -227,7 +244,16 @@ func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part 
 		}
 		kept.Savers.Store(who, true)
 	}
+	check := func(name string) error {
+		if request.Offset > 0 {
+			return nil
+		}
+		return c.Blobs.Check(ctx, name)
+	}
 	if part.Snapshot = c.Snapshots.Describe(kept); request.Build == "" {
+		if err := check(blobs.Snapshots + kept.Name); err != nil {
+			return part, err
+		}
 		part.Data, err = c.Snapshots.Read(kept.Name, snapshot.Block{Offset: request.Offset, Size: savedPartBytes})
 		return part, err
 	}
@@ -235,6 +261,9 @@ func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part 
 		return part, rpc.Errorf(rpc.NotFound, "the snapshot has no build %.80q", request.Build)
 	}
 	path, err := c.Readers.FindBuild(ctx, target.BuildID(request.Build))
+	if err == nil {
+		err = check(blobs.Builds + filepath.Base(path))
+	}
 	if err != nil {
 		return part, err
 	}

@@ -6,21 +6,17 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator/backlog"
-	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/snapshots"
-	"lull.example/lull/internal/coordinator/stacks"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/snapshot"
-	"lull.example/lull/internal/target"
 )
 
 // resumePatience is how long copies stay on their hosts, while the cores are needed for other copies or the resume.
@@ -82,7 +78,13 @@ func (t *taking) Copy(ctx context.Context, at *floor.Hit) (await func() (lacks s
 		if t.record != "" {
 			g.beginStep(ctx, last)
 		}
-		g.walk.visit(ctx, at.At)
+		if roots, isFleet := at.Reading.([]Root); isFleet {
+			for _, root := range roots {
+				g.take(ctx, t.Hosts.Find(root.Incarnation), root.request())
+			}
+		} else {
+			g.walk.visit(ctx, at.At)
+		}
 		g.walk.work.Wait()
 	}()
 	return func() (string, error) { return t.addMoment(ctx, g, pause) }
@@ -154,6 +156,10 @@ func (t *taking) Store(ctx context.Context, store floor.Store) (api.Hit, error) 
 	} else if t.isReadEarly() {
 		defer t.show(t.moments[0])()
 		t.closeReadable()
+		if isSighted && !s.isApproved(ctx) {
+			t.moments = nil
+			t.cancel()
+		}
 	}
 	patient, cancel := context.WithTimeout(ctx, resumePatience)
 	defer cancel()
@@ -166,24 +172,24 @@ func (t *taking) Store(ctx context.Context, store floor.Store) (api.Hit, error) 
 	} else {
 		close(t.resumed)
 	}
-	old := t.Snapshots.Find(t.job.Hit.ID) // a stop may be kept again, with a variable set since
 	kept, err := t.finish(store)
 	if err != nil {
 		return kept, err
 	}
-	err = t.awaitSecondDisk(ctx)
+	isSafe, err := t.awaitSecondDisk(ctx)
 	if err != nil {
 		return kept, err
 	}
-	if old != nil {
-		_ = t.Snapshots.Remove(old, t.job.User, "snapshot replaced") // a failure ends the term
+	if _, isFleet := t.job.Hit.Reading.([]Root); isFleet {
+		err = t.Hits.Keep(kept.Host, hostapi.HitRecord{Hit: kept})
 	}
 	if t.job.Hit.Kind == api.HitStep { // no log has it, and it is not a hit of its breakpoint
 		listed := kept
 		listed.Breakpoint = 0
 		t.Hits.KeepSoon(listed.Host, hostapi.HitRecord{Hit: listed}, func(error) {})
 	}
-	return kept, nil
+	kept.Storing = !isSafe
+	return kept, err
 }
 
 // show lets a moment be read from wherever its copies are, until hide is called.
@@ -193,8 +199,8 @@ func (t *taking) show(g *gathering) (hide func()) {
 		return func() {}
 	}
 	moment := g.moment(func(*copied) (snapshot.Block, error) { return snapshot.Block{}, nil })
-	moment.Hit.Kind, moment.Hit.Storing, moment.Hit.Note = api.HitSnapshot, true, joinNotes("", stacks.LacksOf(&moment)...)
-	t.review(g, &moment, false)
+	moment.Hit.Storing = true
+	t.review(&moment.Hit, []snapshot.Moment{moment}, lack{})
 	t.audit([]snapshot.Moment{moment})
 	locate := func(incarnation uint64) (readerapi.Kept, error) { return g.members[incarnation].locate(draft) }
 	return t.Backlog.Show(&backlog.Readable{Draft: draft, Moment: moment, Locate: locate})
@@ -219,7 +225,7 @@ func (t *taking) place(kept *snapshots.Kept, c *copied) (snapshot.Block, error) 
 
 // finish stores the snapshot. Its hit has a note of all that it lacks, which begins with the floor's.
 func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
-	note, metFault := store.Note, store.MetFault
+	ofSteps := lackOfSteps(store.Note, store.MetFault)
 	t.moves.Wait()
 	kept, err := t.draft()
 	if err != nil {
@@ -235,16 +241,14 @@ func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
 		if _, err := place(g.members[g.hit.At.Incarnation]); err != nil && i == 0 {
 			return api.Hit{}, err
 		} else if err != nil {
-			note, metFault = fmt.Sprintf("only %d steps could be stored: %v", i-1, err), isFault(err)
+			ofSteps = lackOfSteps(fmt.Sprintf("only %d steps could be stored: %v", i-1, err), isFault(err))
 			break
 		}
 		kept.Moments = append(kept.Moments, g.moment(place))
-		for _, c := range g.members {
-			if !store.Whole || !c.isMade {
-				continue
-			}
-			if _, err := place(c); err != nil {
-				return api.Hit{}, fmt.Errorf("%s: %w", c.Name, err)
+		for _, member := range kept.Moments[i].Members {
+			isNeeded := t.job.Kind == api.JobKeep || store.Whole && g.members[member.Process.Incarnation].isMade
+			if isNeeded && member.Gap != "" && member.Lacks != "" {
+				return api.Hit{}, fmt.Errorf("%s: %s", member.Process.Name, member.Lacks)
 			}
 		}
 	}
@@ -252,9 +256,9 @@ func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
 		return api.Hit{}, errors.New("nothing was copied")
 	}
 	first := &kept.Moments[0]
-	kept.Held, kept.Private = t.held, t.job.Kind == api.JobRescue
-	first.Hit.Kind, first.Hit.Note = api.HitSnapshot, joinNotes(note, stacks.LacksOf(first)...)
-	t.review(t.moments[0], first, metFault)
+	replaced := t.Snapshots.Find(t.job.Hit.ID) // a stop may be kept again, with a variable set since
+	kept.Held, kept.Private = t.held, t.job.Kind == api.JobRescue && (replaced == nil || replaced.Private)
+	t.review(&first.Hit, kept.Moments, ofSteps)
 	if sources := t.sources(kept); len(sources) > 0 {
 		if places, err := t.Snapshots.Append(kept, snapshot.Pack(sources)); err == nil { // or else a checkout must serve
 			kept.Sources = places[0]
@@ -267,31 +271,4 @@ func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
 		t.audit(kept.Moments)
 	}
 	return first.Hit, nil
-}
-
-// joinNotes keeps a hit's note short, however many of its processes lack something.
-func joinNotes(note string, lacks ...string) string {
-	if len(lacks) > 1 {
-		lacks = []string{fmt.Sprintf("%s; and %d more processes are not whole", lacks[0], len(lacks)-1)}
-	}
-	return strings.Trim(note+"; "+strings.Join(lacks, ""), "; ")
-}
-
-// secondDiskTimeout is how long a job waits for another coordinator to have its snapshot. That stays "storing" until one has.
-const secondDiskTimeout = 10 * time.Second
-
-// awaitSecondDisk fails only if the job has ended.
-func (t *taking) awaitSecondDisk(job context.Context) error {
-	kept, err := t.draft()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(job, secondDiskTimeout)
-	defer cancel()
-	t.Blobs.Add(blobs.Snapshots + kept.Name)
-	for _, build := range kept.Builds() {
-		_ = t.Blobs.AwaitBuild(ctx, target.BuildID(build))
-	}
-	_ = t.Blobs.Await(ctx, blobs.Snapshots+kept.Name)
-	return job.Err()
 }

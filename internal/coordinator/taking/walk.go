@@ -2,6 +2,7 @@ package taking
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"lull.example/lull/internal/coordinator/hosts"
@@ -32,7 +33,11 @@ type walk struct {
 	mu      sync.Mutex
 	seen    map[token.Link]bool
 	callers []token.Link
-	unasked bool
+	// hasServer has the calls in flight, and whether the process that serves each has been found.
+	hasServer map[token.Link]bool
+	unasked   bool // some host could not say which calls it serves
+	isLate    bool // the request went on from its breakpoint before all hosts had said so
+	isUnheld  bool // nothing has held the request at all
 }
 
 // unseen returns those of some links that are new.
@@ -40,7 +45,7 @@ func (w *walk) unseen(links []token.Link) (fresh []token.Link) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.seen == nil {
-		w.seen = map[token.Link]bool{}
+		w.seen, w.hasServer = map[token.Link]bool{}, map[token.Link]bool{}
 	}
 	for _, link := range links {
 		if !link.IsZero() && !w.seen[link] && len(w.seen) < maxSurveyed {
@@ -75,6 +80,7 @@ func (w *walk) descend(ctx context.Context, calls []token.Link) {
 	if calls = w.unseen(calls); len(calls) == 0 {
 		return
 	}
+	w.noteServed(false, calls...)
 	w.noteUnasked(!w.fleet.KnowsAllProcesses())
 	for _, host := range w.fleet.Hosts.Connected() {
 		if host.IsSilent() { // waiting for it would use up the time for the others' copies
@@ -88,6 +94,7 @@ func (w *walk) descend(ctx context.Context, calls []token.Link) {
 			for _, part := range parts {
 				request := hostapi.DumpRequest{Start: hostapi.Start{Incarnation: part.Incarnation}}
 				for _, activity := range part.Activities {
+					w.noteServed(true, activity.Serves)
 					below, request.Goroutines = append(below, activity.Call), append(request.Goroutines, activity.Goroutine.Addr)
 				}
 				w.walker.take(ctx, w.fleet.Hosts.Find(part.Incarnation), request)
@@ -101,4 +108,26 @@ func (w *walk) noteUnasked(unasked bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.unasked = w.unasked || unasked
+}
+
+func (w *walk) noteServed(isServed bool, calls ...token.Link) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, call := range calls {
+		w.hasServer[call] = w.hasServer[call] || isServed
+	}
+}
+
+// lacksServer judges the calls whose servers were not found. If every host has answered in time, those servers are outside the fleet.
+func (w *walk) lacksServer() hostapi.Shortfall {
+	for call, hasServer := range w.hasServer {
+		switch {
+		case hasServer || slices.Contains(w.callers, call):
+		case w.unasked:
+			return hostapi.Lost
+		case w.isLate:
+			return hostapi.Late
+		}
+	}
+	return hostapi.Whole
 }

@@ -48,6 +48,24 @@ func cross(first, second *sync.Mutex) {
 	defer second.Unlock()
 }
 
+// A job is a call that one goroutine makes for each request in turn.
+type job struct {
+	*http.Request
+	done chan bool
+}
+
+var jobs = make(chan job)
+
+func work() {
+	for j := range jobs {
+		call, _ := http.NewRequestWithContext(j.Context(), http.MethodGet, "http://"+j.PathValue("rest"), nil)
+		if response, err := client.Do(call); err == nil {
+			response.Body.Close()
+		}
+		j.done <- true
+	}
+}
+
 var routes = map[string]http.HandlerFunc{
 	"via":   func(_ http.ResponseWriter, r *http.Request) { forward(r.Context(), r) },
 	"stuck": stuck,
@@ -99,12 +117,18 @@ var routes = map[string]http.HandlerFunc{
 	"write": func(http.ResponseWriter, *http.Request) {
 		shared.Lock() // at write
 	},
+	"queue": func(_ http.ResponseWriter, r *http.Request) {
+		for j := (job{r, make(chan bool)}); r.Context().Err() == nil; <-j.done {
+			jobs <- j
+		}
+	},
 	"exit": func(http.ResponseWriter, *http.Request) { os.Exit(3) },
 }
 
 func main() {
 	leaked.Lock()
 	bothLocked.Add(2)
+	go work()
 	for name, handler := range routes {
 		http.Handle("/"+name+"/{rest...}", handler)
 	}

@@ -1,0 +1,41 @@
+package taking
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/coordinator/snapshots"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/snapshot"
+)
+
+func TestARecordSaysWhatItsLaterStepsLack(t *testing.T) {
+	review := func(_ context.Context, _ int, _ []string, s hostapi.Shortfall) bool { return s == hostapi.Lost }
+	record := &taking{Service: &Service{Review: review}, record: "hit"}
+	caller := api.Process{Name: "front", Incarnation: 1}
+	lost := snapshot.Member{Process: caller, Gap: api.GapUnreachable, Lacks: "not copied"}
+	var moments []snapshot.Moment
+	for _, member := range []snapshot.Member{{Process: caller}, lost, lost} {
+		moments = append(moments, snapshot.Moment{Members: []snapshot.Member{member}})
+		record.moments = append(record.moments, &gathering{walk: new(walk), members: map[uint64]*copied{1: {}}})
+	}
+	var hit api.Hit
+	record.review(&hit, moments, lack{})
+	if hit.Note != "at step 1, front: not copied; "+retakenNote || !hit.LetGo {
+		t.Errorf("its hit is %+v", hit)
+	}
+}
+
+func TestASnapshotThatOthersCrowdOutLeavesItsBreakpoint(t *testing.T) {
+	s := snapshots.Open(t.TempDir(), snapshots.Limits{Bytes: 400}, nil, nil, nil)
+	var err error
+	for user := 0; err == nil; user++ {
+		_, err = s.Append(must.Get(s.Begin(fmt.Sprint(user))), make([]byte, 100))
+	}
+	if !isFault(err) {
+		t.Errorf("%q uses it up", err)
+	}
+}
