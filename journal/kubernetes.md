@@ -8,7 +8,7 @@ and each lost pod turned stops off. [The manual](../docs/kubernetes.md) describe
 A webhook cannot see an image's entry point, and "restricted" refuses a host path. A plugin of the runtime (NRI) has neither trouble, but a container that starts while it is away escapes unseen.
 So there are three parts: the webhook decides and adds a gate, the plugin edits the command, and the controller compares pods with members.
 
-- The plugin never calls the API server. The webhook signs its decision instead, so other namespaces' containers wait for nothing, and the node's pod has no token.
+- The plugin never asks the API server about a new container. The webhook signs its decision instead, so other namespaces' containers wait for nothing.
 - The gate waits, and does not fail. A gate that failed until the plugin was up would count as restarts, and would fail a pod with `restartPolicy: Never`.
 - Before containerd 2.2 a plugin cannot change arguments. A webhook would have to pull each image's configuration to learn its entry point, with each pod's credentials. That was not built, and such nodes are named.
 
@@ -26,7 +26,18 @@ The helper is copied into an `emptyDir`, not mounted from the node, so that prob
 ## Grace periods
 
 Kubelet counts them in real time, so the webhook lengthens them. **A wrong guess:** deleting the pod again with a grace of 1 s was to end it on time. The API server took that, and kubelet 1.34 went on waiting
-for the 1,203 s that it had told the runtime. The node's plugin now kills the container, on the controller's signed word.
+for the 1,203 s that it had told the runtime. So the node kills the container.
+
+At first the controller counted the period, and only for deleted pods. That missed failed probes and finished Jobs, and a controller that was cut off counted wrongly. Now the node counts, on its own clock's page. It must learn when a stop begins:
+
+| Source | Trouble |
+|---|---|
+| NRI | The runtime tells a plugin only once the container has ended. |
+| Kubelet's events | They may be dropped, and are late. |
+| A call from the hook | A network policy or a draining proxy may block it, and a replaced plugin forgets it. |
+| A note that the hook leaves in the pod's volume | Chosen. The node reads it through `/proc` twice a second, which needs `CAP_SYS_PTRACE`. |
+
+The controller still gives each deleted pod's containers an upper bound, for those that have no hook.
 
 ## Tickets
 

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	apps "k8s.io/api/apps/v1"
 	core "k8s.io/api/core/v1"
 
 	"lull.example/lull/internal/api"
@@ -200,7 +201,15 @@ func (c cluster) expectNoRestarts(namespace string) {
 func (c cluster) awaitRollouts(namespace string, workloads ...string) {
 	c.Helper()
 	for _, workload := range workloads {
-		c.kubectl("rollout", "status", "--namespace", namespace, "--timeout", eventTimeout.String(), workload)
+		if !strings.HasPrefix(workload, "statefulset") {
+			c.kubectl("rollout", "status", "--namespace", namespace, "--timeout", eventTimeout.String(), workload)
+			continue
+		}
+		c.await(workload+" to be rolled out", func() bool { // kubectl cannot follow the coordinators, which the controller replaces
+			set := decode[apps.StatefulSet](c, c.kubectl("get", "--namespace", namespace, "--output=json", workload))
+			want, got := *set.Spec.Replicas, set.Status
+			return got.ObservedGeneration == set.Generation && got.Replicas == want && got.UpdatedReplicas == want && got.ReadyReplicas == want
+		})
 	}
 	c.await("deleted pods to end", func() bool {
 		return !slices.ContainsFunc(c.pods(namespace), func(pod core.Pod) bool { return pod.DeletionTimestamp != nil })

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"os"
+	"time"
 )
 
 // KeyVariable is the environment variable that holds the Key.
@@ -33,8 +34,10 @@ func (k Key) Permit(group, name string) string { return k.sign("permit", group, 
 // WarrantHeader carries a Warrant.
 const WarrantHeader = "Lull-Warrant"
 
-// Warrant is what the controller shows a node to have a container killed.
-func (k Key) Warrant(containerID string) string { return k.sign("end", containerID) }
+// Warrant is what the controller shows a node to have a container killed, after some fleet time.
+func (k Key) Warrant(containerID string, after time.Duration) string {
+	return k.sign("end", containerID, after.String())
+}
 
 func (k Key) sign(words ...string) string {
 	mac := hmac.New(sha256.New, []byte(k))

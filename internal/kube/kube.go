@@ -22,8 +22,15 @@ const (
 	GroupAnnotation = "lull.example/group"
 )
 
-// PartLabel is on lull's own pods, and says which part each is.
-const PartLabel = "lull.example/part"
+// Labels of lull's own.
+const (
+	// PartLabel is on lull's own pods, and says which part each is.
+	PartLabel = "lull.example/part"
+	// CoordinatorLabel has the name of a pod's coordinator.
+	CoordinatorLabel = "lull.example/coordinator"
+	// HomeLabel, with a coordinator's name, marks the node on whose disk that coordinator was last ready.
+	HomeLabel = CoordinatorLabel + "-"
+)
 
 // Annotations that the webhook writes.
 const (
@@ -31,7 +38,7 @@ const (
 	MainAnnotation = "lull.example/main-container"
 	// ProofAnnotation shows a node that the webhook enrolled the pod. See Key.Proof.
 	ProofAnnotation = "lull.example/proof"
-	// GraceAnnotation has the pod's own terminationGracePeriodSeconds, which the controller counts in fleet time.
+	// GraceAnnotation has the pod's own terminationGracePeriodSeconds, which its node counts in fleet time.
 	GraceAnnotation = "lull.example/grace-seconds"
 )
 
@@ -43,6 +50,10 @@ const (
 	HelperDir = "/.lull-pod"
 	// Helper is the program cmd/lull-pod.
 	Helper = HelperDir + "/lull-pod"
+	// SkippedHelperDir is HelperDir in a container that stays out. The plugin enrols those that have HelperDir.
+	SkippedHelperDir = "/.lull-stop"
+	// NotesDir is a second volume of the pod's own, in which the helper may write.
+	NotesDir = "/.lull-notes"
 	// Launcher is the node's lull command.
 	Launcher = "/.lull/lull"
 	// AgentDir is where a container sees the node's SharedDir.
@@ -66,7 +77,22 @@ const (
 	AbsenceLimit = 2 * time.Minute
 	// Linger is how long a pod that was deleted in a pause serves after it, for the requests that were on their way.
 	Linger = 2 * time.Second
+	// RescueTime is how long the controller has to end a pause in which kubelet would kill a deleted pod.
+	RescueTime = 10 * time.Second
+	// leastGrace is the 2 s that kubelet gives any container after SIGTERM, and a second for the signal to be sent.
+	leastGrace = 3 * time.Second
 )
+
+// TimeToEnd returns how long a container may live after its hook, if that left so much of the grace period.
+// Sidecars get SIGTERM one by one, after the other containers have ended. turn is 1 for the first of them, and 0 for the others.
+func TimeToEnd(left time.Duration, turn int) time.Duration {
+	return max(left, leastGrace) + time.Duration(turn)*leastGrace
+}
+
+// Launch returns what goes in front of a command in a container, to start it in the fleet.
+func Launch(group, name, permit string) []string {
+	return []string{Launcher, "run", "--or-outside", "--group=" + group, "--name=" + name, "--permit=" + permit, "--socket=" + AgentDir + "/" + SocketFile, "--"}
+}
 
 // Member returns the group and the process name of a container in an enrolled pod.
 func Member(pod string, annotations map[string]string, container string) (group, name string) {

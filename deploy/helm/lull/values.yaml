@@ -16,7 +16,7 @@ storage:
 # Readers besides each coordinator's own.
 readers: 1
 
-# The longest pause that a deleted pod outlasts. It is added to each pod's grace period.
+# How long pauses may keep a deleted pod waiting. It is added to each pod's grace period. Past it, lull ends the pause to let the pod stop.
 longestPause: 20m
 # What becomes of a new pod while no webhook answers: Start, outside the fleet, or Refuse.
 # With Refuse no pod escapes that way. It is off because an outage of lull then blocks every rollout in the enrolled namespaces.

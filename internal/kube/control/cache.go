@@ -67,6 +67,13 @@ func (c *clusterCache) isEnrolled(name string) bool {
 	return found && namespace.(*core.Namespace).Labels[kube.EnrolLabel] == "true"
 }
 
+// pod returns nil for a pod that is not known.
+func (c *clusterCache) pod(namespace, name string) *core.Pod {
+	object, _, _ := c.pods.GetByKey(namespace + "/" + name) // a store in memory does not fail
+	pod, _ := object.(*core.Pod)
+	return pod
+}
+
 func (c *clusterCache) nodesByName() map[string]*core.Node {
 	nodes := map[string]*core.Node{}
 	for _, node := range list[core.Node](c.nodes) {

@@ -1,5 +1,5 @@
 // Package control keeps a fleet and its Kubernetes cluster in step. It names the pods that are outside the fleet, knows
-// which hosts' Nodes were deleted, counts grace periods in fleet time, and gives users tickets. It also serves the webhooks.
+// which hosts' Nodes were deleted, replaces the coordinators one by one, and gives users tickets. It also serves the webhooks.
 //
 // Each task compares the present state of both sides, so it misses nothing while it is down, and replicas need no leader.
 package control
@@ -45,11 +45,14 @@ type controller struct {
 	Config
 	cache  *clusterCache
 	status atomic.Pointer[api.Status] // nil while no coordinator answers
+
+	verdicts verdicts
 }
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) (err error) {
-	c := &controller{Config: config}
+	c := &controller{Config: config, verdicts: verdicts{byNode: map[string]string{}}}
+	c.Enroller.OwnerOfJob = c.ownerOfJob
 	c.cache, err = watchCluster(ctx, c.Cluster, c.Resources)
 	if err != nil {
 		return err
@@ -58,11 +61,15 @@ func Run(ctx context.Context, config Config) (err error) {
 	go repeat(ctx, "name what is outside the fleet", period, (&outsideTask{controller: c}).round)
 	go repeat(ctx, "list the nodes", period, c.listNodes)
 	go repeat(ctx, "delete stranded pods", period, c.deleteStrandedPods)
-	go repeat(ctx, "end grace periods", period, (&graceTask{controller: c}).round)
+	go repeat(ctx, "replace coordinators", period, c.replaceCoordinators)
+	go repeat(ctx, "ask the nodes' plugins", settling, c.askPlugins)
+	go repeat(ctx, "bound grace periods", period, c.boundDeletions)
+	go repeat(ctx, "spare deleted pods", period, c.spareDeletedPods)
 	go repeat(ctx, "issue tickets", period/4, c.issueTickets)
 	go repeat(ctx, "review tickets", reviewPeriod, c.reviewTickets)
+	go repeat(ctx, "review deleted tickets", reviewPeriod, c.reviewLedger)
 
-	server := &http.Server{Addr: c.Listen, Handler: webhook.Handler(c.Enroller, c.isEnrolled, c.isPaused), ReadHeaderTimeout: roundTimeout}
+	server := &http.Server{Addr: c.Listen, Handler: webhook.Handler(c.Enroller, c.isEnrolled, c.mustWait), ReadHeaderTimeout: roundTimeout}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	err = server.ListenAndServeTLS(c.CertFile, c.KeyFile)
 	if ctx.Err() != nil {
@@ -96,12 +103,28 @@ func (c *controller) readStatus(ctx context.Context) error {
 	return nil
 }
 
-// isPaused asks afresh. A fleet whose coordinators do not answer is not paused.
-func (c *controller) isPaused() bool {
+// mustWait reports whether a pod's eviction has to wait for a pause. It asks afresh, and fails if no coordinator answers.
+func (c *controller) mustWait(namespace, name string) (bool, error) {
+	if pod := c.cache.pod(namespace, name); pod != nil && !c.isOwn(pod) && pod.Annotations[kube.ProofAnnotation] == "" {
+		return false, nil
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
 	defer cancel()
 	status, err := api.GetStatus.Call(ctx, c.Fleet, api.None{})
-	return err == nil && isHeld(&status)
+	if last := c.status.Load(); err != nil && last != nil { // a busy leader may be slow for every replica
+		return isHeld(last), err
+	}
+	return isHeld(&status), err
+}
+
+func (c *controller) ownerOfJob(namespace, name string) (*meta.OwnerReference, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
+	defer cancel()
+	job, err := c.Cluster.BatchV1().Jobs(namespace).Get(ctx, name, meta.GetOptions{})
+	if err != nil {
+		return nil, unlessRaced(err)
+	}
+	return meta.GetControllerOf(job), nil
 }
 
 func isHeld(status *api.Status) bool {

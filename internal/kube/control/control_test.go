@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
@@ -22,7 +23,9 @@ func runningPod(name, node string, change func(*core.Pod)) *core.Pod {
 	if change != nil {
 		change(pod)
 	}
-	webhook.Enroller{Key: "key", LongestPause: time.Hour}.Enrol("shop", pod)
+	if err := (webhook.Enroller{Key: "key", LongestPause: time.Hour}).Enrol("shop", pod); err != nil {
+		panic(err)
+	}
 	for _, c := range pod.Spec.Containers {
 		pod.Status.ContainerStatuses = append(pod.Status.ContainerStatuses, core.ContainerStatus{Name: c.Name, State: core.ContainerState{Running: &core.ContainerStateRunning{}}})
 	}
@@ -37,11 +40,16 @@ func TestEveryOutsiderIsNamed(t *testing.T) {
 	nodes := map[string]*core.Node{
 		"good": node("good", "amd64", "containerd://2.2.10+unknown"), "bare": node("bare", "amd64", "containerd://2.10.0"),
 		"arm": node("arm", "arm64", "containerd://2.2.0"), "old": node("old", "amd64", "containerd://1.7.27-k3s1"),
+		"deaf": node("deaf", "amd64", "containerd://2.2.10"),
 	}
 	early := runningPod("early", "good", nil)
 	early.Annotations = nil
 	status := &api.Status{Hosts: []api.Host{{Name: "good"}}, Processes: []api.Process{{Host: "good", Name: "member"}, {Host: "good", Name: "pair"}}}
-	sure, suspects := findOutsiders(status, nodes, []*core.Pod{
+	joined, namesake := runningPod("db-0", "good", nil), runningPod("db-0", "good", nil)
+	joined.Namespace, joined.Status.ContainerStatuses[0].ContainerID, namesake.Status.ContainerStatuses[0].ContainerID = "other", "containerd://1", "containerd://2"
+	status.Processes = append(status.Processes, api.Process{Host: "good", Name: "db-0", Container: "1"})
+	sure, suspects := findOutsiders(status, nodes, map[string]string{"deaf": "no NRI"}, []*core.Pod{
+		joined, namesake, runningPod("on-deaf", "deaf", nil),
 		runningPod("member", "good", nil), runningPod("unplaced", "", nil), early,
 		runningPod("escaped", "good", nil), runningPod("agentless", "bare", nil), runningPod("on-arm", "arm", nil), runningPod("on-old", "old", nil),
 		runningPod("aloof", "good", func(p *core.Pod) { p.Labels = map[string]string{kube.EnrolLabel: "false"} }),
@@ -54,6 +62,7 @@ func TestEveryOutsiderIsNamed(t *testing.T) {
 		"node arm": "linux/arm64", "node old": "containerd 2.2 or later", "pod shop/on-arm": "linux/arm64", "pod shop/on-old": "1.7.27",
 		"pod shop/early": "before its namespace", "pod shop/aloof": "opted out", "container logs of pod shop/pair": "opted out",
 		"container main of pod shop/escaped": "while lull was away", "container main of pod shop/agentless": "agent does not answer",
+		"container main of pod shop/db-0": "while lull was away", "node deaf": "no NRI", "container main of pod shop/on-deaf": "no NRI",
 	}
 	for _, o := range append(sure, suspects...) {
 		if want[o.Name] == "" || !strings.Contains(o.Reason, want[o.Name]) {
@@ -76,29 +85,24 @@ func TestAContainerThatWaitsOutAPauseIsNotNamed(t *testing.T) {
 	}
 }
 
-func TestGraceIsCountedInFleetTime(t *testing.T) {
-	deleted, hurried := runningPod("deleted", "", nil), runningPod("hurried", "", nil)
-	deleted.UID, deleted.DeletionGracePeriodSeconds = "1", deleted.Spec.TerminationGracePeriodSeconds
-	hurried.UID, hurried.DeletionGracePeriodSeconds = "2", new(int64(300)) // as the user said
-	task, now, status := &graceTask{}, time.Now(), api.Status{}
-	// pass returns the overdue pods after some seconds at a rate of the fleet's clock.
-	pass := func(seconds int, rate float64) (names string) {
-		for range seconds {
-			now, status.State, names = now.Add(time.Second), api.Running, ""
-			if status.Clock.Rate = rate; rate == 0 {
-				status.State = api.Paused
-			}
-			for _, pod := range task.overdue([]*core.Pod{deleted, hurried, runningPod("living", "", nil)}, &status, now) {
-				names += pod.Name
-			}
-		}
-		return names
+func TestAPauseEndsBeforeKubeletKillsADeletedPod(t *testing.T) {
+	began, status := time.Now(), &api.Status{Processes: []api.Process{{Name: "deleted"}, {Name: "hurried"}, {Name: "living"}}}
+	deleted := func(name string, seconds *int64) *core.Pod {
+		pod := runningPod(name, "", nil)
+		pod.DeletionGracePeriodSeconds = cmp.Or(seconds, pod.Spec.TerminationGracePeriodSeconds)
+		pod.DeletionTimestamp = new(meta.NewTime(began.Add(time.Duration(*pod.DeletionGracePeriodSeconds) * time.Second)))
+		return pod
 	}
-	if early := pass(20, 1) + pass(600, 0) + pass(40, 0.25); early != "" {
-		t.Errorf("%s is overdue after 29 of its 30 seconds", early)
+	pod := deleted("deleted", nil)
+	pods := []*core.Pod{deleted("hurried", new(int64(300))), deleted("no-member", nil), runningPod("living", "", nil), pod}
+	if needs, _ := timeToStop(pod); needs != 35*time.Second {
+		t.Errorf("a pod with 30 s of grace gets %v at most", needs)
 	}
-	if late := pass(4, 1); late != "deleted" {
-		t.Errorf("after the grace, %q is overdue", late)
+	if early := findEndangered(status, pods, began.Add(time.Hour-time.Second)); early != nil {
+		t.Errorf("%s ends a pause that is not over the longest", early.Name)
+	}
+	if findEndangered(status, pods, began.Add(time.Hour)) != pod {
+		t.Error("the pause goes on, though the pod needs all the time that is left")
 	}
 }
 
@@ -137,7 +141,11 @@ func TestIssuersOutsideTheFleetAreFound(t *testing.T) {
 	istiod := func(p *core.Pod) { p.Labels = map[string]string{"app": "istiod"} }
 	outside := &core.Pod{ObjectMeta: meta.ObjectMeta{Namespace: "istio-system"}}
 	istiod(outside)
-	found := findIssuers([]*core.Pod{outside, outside, runningPod("enrolled", "", istiod), {}})
+	enrolled := runningPod("enrolled", "", istiod)
+	if found := findIssuers([]*core.Pod{enrolled}, []api.Outsider{{Name: "container main of pod shop/enrolled"}}); len(found) != 1 {
+		t.Errorf("with its container outside, found %v", found)
+	}
+	found := findIssuers([]*core.Pod{outside, outside, enrolled, {}}, []api.Outsider{{Name: "container logs of pod shop/enrolled"}})
 	if len(found) != 1 || found[0].Name != "istiod in the namespace istio-system" {
 		t.Errorf("found %v", found)
 	}

@@ -3,95 +3,80 @@ package control
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	core "k8s.io/api/core/v1"
-	"k8s.io/apimachinery/pkg/types"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/kube"
+	"lull.example/lull/internal/kube/webhook"
 )
 
-// A graceTask ends a deleted pod once its own grace period has passed in fleet time. The webhook lengthened that period,
-// since kubelet counts real time. Without this task, a program that ignores SIGTERM would live for all of the longer one.
-type graceTask struct {
-	*controller
-	lastRound time.Time
-	// spent is the fleet time since each deletion was first seen. A new replica starts afresh, which only lengthens a grace.
-	spent map[types.UID]time.Duration
-}
-
-func (t *graceTask) round(ctx context.Context) (err error) {
-	nodes := t.cache.nodesByName()
-	for _, pod := range t.overdue(list[core.Pod](t.cache.pods), t.status.Load(), time.Now()) {
-		if nodes[pod.Spec.NodeName] == nil {
-			continue
-		}
-		for _, c := range slices.Concat(pod.Status.InitContainerStatuses, pod.Status.ContainerStatuses) {
-			_, id, _ := strings.Cut(c.ContainerID, "://")
-			if c.State.Running != nil && id != "" {
-				err = errors.Join(err, t.endContainer(ctx, pod.Status.HostIP, id))
+// boundDeletions tells each node how much fleet time its deleted pods' containers have at most. A container's hook does that
+// more exactly, but an ephemeral container has no hook, and one that is out of memory cannot run it. See the package kube/grace.
+func (c *controller) boundDeletions(ctx context.Context) error {
+	deleted := slices.DeleteFunc(list[core.Pod](c.cache.pods), func(pod *core.Pod) bool { return pod.DeletionTimestamp == nil })
+	return askEach(deleted, func(pod *core.Pod) (err error) {
+		needs, isLengthened := timeToStop(pod)
+		for _, container := range statusesOf(pod) {
+			id := idOf(container)
+			if isLengthened && container.State.Running != nil && id != "" && err == nil {
+				_, err = askNode(ctx, http.MethodPost, pod.Status.HostIP, "/end/"+url.PathEscape(id)+"/"+needs.String(), c.Enroller.Key.Warrant(id, needs))
 			}
 		}
+		return err
+	})
+}
+
+// timeToStop returns the most fleet time that a pod may take to stop, if it is being deleted with the lengthened grace period.
+func timeToStop(pod *core.Pod) (needs time.Duration, isLengthened bool) {
+	seconds, err := strconv.ParseInt(pod.Annotations[kube.GraceAnnotation], 10, 32)
+	given, usual := pod.DeletionGracePeriodSeconds, pod.Spec.TerminationGracePeriodSeconds
+	return webhook.TimeToStop(pod, seconds), err == nil && given != nil && usual != nil && *given == *usual && *given > seconds
+}
+
+// spareDeletedPods ends a pause in which kubelet would otherwise kill a deleted pod, since pauses have used up what the webhook
+// added to its grace period. The stop is kept as a snapshot. Its breakpoint is disabled, or it might stop the fleet again at once.
+func (c *controller) spareDeletedPods(ctx context.Context) (err error) {
+	status := c.status.Load()
+	if status == nil || status.State != api.Paused {
+		return nil
+	}
+	pod := findEndangered(status, list[core.Pod](c.cache.pods), time.Now())
+	if pod == nil {
+		return nil
+	}
+	slog.Info("ending the pause, since kubelet is about to kill a deleted pod", "namespace", pod.Namespace, "pod", pod.Name)
+	if status.Hit != nil && status.Hit.Breakpoint != 0 {
+		_, err = api.Change.Call(ctx, c.Fleet, api.ChangeRequest{ID: status.Hit.Breakpoint, Disabled: new(true)})
+	}
+	keeping, cancel := context.WithTimeout(ctx, kube.RescueTime/2)
+	defer cancel()
+	_, keepErr := api.Continue.Call(keeping, c.Fleet, api.ContinueRequest{Stop: status.Stop, Force: true, Keep: true})
+	if keepErr != nil { // the pod's data matters more than the snapshot
+		_, continueErr := api.Continue.Call(ctx, c.Fleet, api.ContinueRequest{Stop: status.Stop, Force: true})
+		return errors.Join(err, keepErr, continueErr)
 	}
 	return err
 }
 
-func (t *graceTask) endContainer(ctx context.Context, nodeIP, id string) error {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+net.JoinHostPort(nodeIP, kube.NodePort)+"/end/"+url.PathEscape(id), nil)
-	if err != nil {
-		return err
-	}
-	request.Header.Set(kube.WarrantHeader, t.Enroller.Key.Warrant(id))
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("the node at %s answered %s", nodeIP, response.Status)
-	}
-	return nil
-}
-
-// overdue returns the pods whose own grace period is over. With no status, the fleet runs, since a pause ends with its coordinator.
-func (t *graceTask) overdue(pods []*core.Pod, status *api.Status, now time.Time) (overdue []*core.Pod) {
-	elapsed := now.Sub(t.lastRound)
-	if status != nil && !status.Clock.Learning {
-		elapsed = time.Duration(float64(elapsed) * status.Clock.Rate)
-	}
-	held := status != nil && isHeld(status)
-	before := t.spent
-	t.spent, t.lastRound = map[types.UID]time.Duration{}, now
+// findEndangered returns a deleted pod with a member, which needs nearly all the real time that kubelet still gives it.
+func findEndangered(status *api.Status, pods []*core.Pod, now time.Time) *core.Pod {
+	members := membersOf(status)
 	for _, pod := range pods {
-		grace, isLengthened := ownGrace(pod)
-		if !isLengthened {
+		needs, isLengthened := timeToStop(pod)
+		if !isLengthened || pod.DeletionTimestamp.Sub(now) > needs+kube.RescueTime {
 			continue
 		}
-		spent, known := before[pod.UID]
-		if known && !held {
-			spent += elapsed
-		}
-		t.spent[pod.UID] = spent
-		if spent >= grace+kube.Linger && !held {
-			overdue = append(overdue, pod)
+		isMember := func(c core.Container) bool { return members.has(pod, c.Name) }
+		if slices.ContainsFunc(slices.Concat(pod.Spec.InitContainers, pod.Spec.Containers), isMember) {
+			return pod
 		}
 	}
-	return overdue
-}
-
-// ownGrace returns the grace period that a pod asked for, if it is being deleted with the lengthened one.
-func ownGrace(pod *core.Pod) (grace time.Duration, isLengthened bool) {
-	seconds, err := strconv.ParseInt(pod.Annotations[kube.GraceAnnotation], 10, 32)
-	given, usual := pod.DeletionGracePeriodSeconds, pod.Spec.TerminationGracePeriodSeconds
-	return time.Duration(seconds) * time.Second, err == nil && given != nil && usual != nil && *given == *usual && *given > seconds
+	return nil
 }

@@ -22,12 +22,15 @@ var knownIssuers = []struct{ name, label, value, advice string }{
 	{"Vault", "app.kubernetes.io/name", "vault", "set not_before_duration in its PKI roles to your worst lag"},
 }
 
-// findIssuers names the known issuers that have a pod which is not enrolled.
-func findIssuers(pods []*core.Pod) []api.Outsider {
+// findIssuers names the known issuers that have a pod which is not enrolled, or which is among the outsiders.
+func findIssuers(pods []*core.Pod, outside []api.Outsider) []api.Outsider {
 	found := map[api.Outsider]bool{}
 	for _, pod := range pods {
+		isThisPod := func(o api.Outsider) bool {
+			return o.Name == podName(pod) || o.Name == containerName(pod, pod.Annotations[kube.MainAnnotation])
+		}
 		for _, issuer := range knownIssuers {
-			if pod.Labels[issuer.label] == issuer.value && pod.Annotations[kube.ProofAnnotation] == "" {
+			if pod.Labels[issuer.label] == issuer.value && (pod.Annotations[kube.ProofAnnotation] == "" || slices.ContainsFunc(outside, isThisPod)) {
 				found[api.Outsider{Name: issuer.name + " in the namespace " + pod.Namespace, Reason: issuer.advice}] = true
 			}
 		}

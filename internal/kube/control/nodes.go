@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	core "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -83,6 +84,10 @@ func (c *controller) deleteStrandedPods(ctx context.Context) (err error) {
 
 func (c *controller) isOwn(pod *core.Pod) bool {
 	return pod.Namespace == c.Namespace && pod.Labels[kube.PartLabel] != ""
+}
+
+func (c *controller) ownPods(part string) []*core.Pod {
+	return slices.DeleteFunc(list[core.Pod](c.cache.pods), func(pod *core.Pod) bool { return !c.isOwn(pod) || pod.Labels[kube.PartLabel] != part })
 }
 
 // unlessRaced drops the error of a change that someone else has overtaken. The next round sees what is left to do.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,8 +41,12 @@ type login struct {
 	Status          *kube.TicketStatus `json:"status,omitempty"`
 }
 
-func (c *controller) logins() (logins []login) {
-	for _, object := range list[unstructured.Unstructured](c.cache.tickets) {
+func (c *controller) logins() []login {
+	return asLogins(list[unstructured.Unstructured](c.cache.tickets))
+}
+
+func asLogins(objects []*unstructured.Unstructured) (logins []login) {
+	for _, object := range objects {
 		var l login
 		err := runtime.DefaultUnstructuredConverter.FromUnstructured(object.Object, &l)
 		if err == nil { // the schema admits no other
@@ -81,6 +86,10 @@ func (c *controller) decide(ctx context.Context, spec kube.TicketSpec) (*kube.Ti
 		}
 		if !allowed {
 			continue
+		}
+		err = c.enter(ctx, spec.User, role)
+		if err != nil {
+			return nil, err
 		}
 		invitation, err := api.Invite.Call(ctx, c.Fleet, api.InviteRequest{User: api.User{Name: userName(spec.User), Role: role}})
 		if err != nil && rpc.CodeOf(err) != rpc.Conflict {
@@ -131,18 +140,29 @@ func (c *controller) reviewUser(ctx context.Context, user string, logins []login
 		if err != nil {
 			return err
 		}
-		if allowed && time.Since(l.CreationTimestamp.Time) < loginLife {
+		if allowed && isFresh(role, logins) {
 			continue
 		}
-		// The records go second, so that a failure in between revokes again.
-		_, err = api.Revoke.Call(ctx, c.Fleet, api.User{Name: userName(user)})
-		if err != nil {
-			return err
-		}
-		slog.Info("revoked a user whose right or login has ended", "user", user, "role", role)
-		return c.deleteLogins(ctx, logins...)
+		return c.revoke(ctx, user, logins)
 	}
 	return c.deleteLogins(ctx, superseded...)
+}
+
+// revoke deletes the user's logins second, so that a failure in between revokes again.
+func (c *controller) revoke(ctx context.Context, user string, logins []login) error {
+	_, err := api.Revoke.Call(ctx, c.Fleet, api.User{Name: userName(user)})
+	if err != nil {
+		return err
+	}
+	slog.Info("revoked a user whose right or login has ended", "user", user)
+	return c.deleteLogins(ctx, logins...)
+}
+
+// isFresh reports whether a user has lately logged in with a role, or with one that includes it.
+func isFresh(role api.Role, logins []login) bool {
+	return slices.ContainsFunc(logins, func(l login) bool {
+		return l.Status.Role.Includes(role) && time.Since(l.CreationTimestamp.Time) < loginLife
+	})
 }
 
 // newestOfEachRole picks the logins that vouch for a user's tickets. A coordinator cannot end one ticket alone.

@@ -24,7 +24,16 @@ func CleanNode(ctx context.Context) error {
 			err = errors.Join(err, os.RemoveAll(filepath.Dir(link)))
 		}
 	}
-	return errors.Join(err, os.RemoveAll(hostRoot+kube.SharedDir), os.RemoveAll(hostRoot+kube.StateDir))
+	return errors.Join(err, os.RemoveAll(hostRoot+kube.SharedDir), removeState(hostRoot+kube.StateDir))
+}
+
+// removeState removes only what the chart put in dir, which is also the home of the Debian package's agent.
+func removeState(dir string) (err error) {
+	for _, name := range []string{"agent", "coordinators", "lull", "lull.new"} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+	}
+	_ = os.Remove(dir) // which fails if anything is left
+	return err
 }
 
 // awaitFullRate waits for a clock that its agent left slow, which takes at most 10 s.

@@ -29,8 +29,6 @@ import (
 const (
 	// ticketSecret is empty until the first coordinator has founded the fleet. Lull's other pods wait for its keys.
 	ticketSecret = "lull-tickets"
-	// homeLabel, with a coordinator's name, marks the node on which that coordinator last ran.
-	homeLabel = "lull.example/coordinator-"
 
 	retryPeriod = 250 * time.Millisecond
 )
@@ -63,9 +61,6 @@ func (c Cluster) RunCoordinator(ctx context.Context, own Coordinator) error {
 		}
 		return err
 	})
-	if err == nil && own.Node != "" {
-		err = retry(ctx, "label the node", func() error { return c.moveLabel(ctx, homeLabel+own.Name, own.Node) })
-	}
 	if err == nil { // or the leader could not call it back
 		err = retry(ctx, "find this pod by its name", func() error { return resolvesTo(ctx, own.Address, own.IP) })
 	}
@@ -83,6 +78,7 @@ func (c Cluster) RunCoordinator(ctx context.Context, own Coordinator) error {
 			_ = retry(ctx, "publish the fleet's tickets", func() error { return c.publish(ctx, h, own.Addresses) })
 		}() // it fails only with ctx
 	}
+	go func() { slog.Info("no longer answering the readiness probe", "reason", c.serveReadiness(ctx, own)) }()
 	err = command.Run()
 	if ctx.Err() != nil {
 		return nil

@@ -27,8 +27,14 @@ const (
 )
 
 // Uninstall does what must come before Helm deletes the chart's objects. Enrolled pods run on.
-// A step that fails is logged, and does not keep lull installed.
-func (c Cluster) Uninstall(ctx context.Context, fleet *rpc.Client, image string) {
+// It refuses if they would keep their breakpoints. Any later step that fails is logged, and does not keep lull installed.
+func (c Cluster) Uninstall(ctx context.Context, fleet *rpc.Client, image string) error {
+	if fleet != nil {
+		err := c.disarmPods(ctx, func(ctx context.Context) error { return disarm(ctx, fleet) })
+		if err != nil {
+			return err
+		}
+	}
 	step := func(what string, do func(context.Context) error) {
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
@@ -41,7 +47,7 @@ func (c Cluster) Uninstall(ctx context.Context, fleet *rpc.Client, image string)
 		return c.Client.AdmissionregistrationV1().MutatingWebhookConfigurations().Delete(ctx, "lull", meta.DeleteOptions{})
 	})
 	if fleet != nil {
-		step("disarm the fleet", func(ctx context.Context) error { return disarm(ctx, fleet) })
+		step("free the clock", func(ctx context.Context) error { return awaitFreeClock(ctx, fleet) })
 	}
 	// Agents go first, since one with no services waits for a coordinator to hear that it leaves.
 	step("stop the agents", func(ctx context.Context) error {
@@ -56,6 +62,28 @@ func (c Cluster) Uninstall(ctx context.Context, fleet *rpc.Client, image string)
 	step("delete the cleaning pods", func(ctx context.Context) error {
 		return c.Client.CoreV1().Pods(c.Namespace).DeleteCollection(ctx, *meta.NewDeleteOptions(0), meta.ListOptions{LabelSelector: kube.PartLabel + "=clean"})
 	})
+	return nil
+}
+
+// disarmPods fails if disarm does while an enrolled pod runs.
+func (c Cluster) disarmPods(ctx context.Context, disarm func(context.Context) error) error {
+	bounded, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	failure := retry(bounded, "clear the breakpoints", func() error { return disarm(bounded) })
+	if failure == nil {
+		return nil
+	}
+	pods, err := c.Client.CoreV1().Pods(meta.NamespaceAll).List(ctx, meta.ListOptions{})
+	if err != nil {
+		return errors.Join(failure, err)
+	}
+	for _, pod := range pods.Items {
+		if pod.Annotations[kube.ProofAnnotation] != "" && pod.Status.Phase == core.PodRunning && pod.DeletionTimestamp == nil {
+			return fmt.Errorf("%w. Pods such as %s/%s would keep them. Bring lull's pods back, or take the label %s from each namespace and restart its workloads",
+				failure, pod.Namespace, pod.Name, kube.EnrolLabel)
+		}
+	}
+	return nil
 }
 
 // disarm clears the breakpoints and ends any pause. An agent that stops leaves its services armed.
@@ -72,10 +100,16 @@ func disarm(ctx context.Context, fleet *rpc.Client) error {
 	if status.State == api.Paused {
 		_, statusErr = api.Continue.Call(ctx, fleet, api.ContinueRequest{Force: true})
 	}
-	if err != nil || statusErr != nil {
-		return errors.Join(err, statusErr)
+	for _, host := range status.Hosts {
+		if host.Silent {
+			err = errors.Join(err, fmt.Errorf("the agent of %s does not answer", host.Name))
+		}
 	}
-	// Agents that stopped under the horizon would leave the clock slow for some seconds.
+	return errors.Join(err, statusErr)
+}
+
+// awaitFreeClock waits, since agents that stopped under the horizon would leave the clock slow for some seconds.
+func awaitFreeClock(ctx context.Context, fleet *rpc.Client) error {
 	return retry(ctx, "see the clock run freely", func() error {
 		status, err := api.GetStatus.Call(ctx, fleet, api.None{})
 		if err == nil && (status.Clock.Engaged || status.Clock.Rate < 1) {
@@ -109,7 +143,7 @@ func (c Cluster) cleanNodes(ctx context.Context, image string) error {
 	}
 	for _, node := range nodes.Items {
 		for label := range node.Labels {
-			if strings.HasPrefix(label, homeLabel) {
+			if strings.HasPrefix(label, kube.HomeLabel) {
 				err = errors.Join(err, c.moveLabel(ctx, label, ""))
 			}
 		}

@@ -1,6 +1,6 @@
 // Package node runs beside each node's agent. It is a plugin of the container runtime (NRI), which sees each container's
 // final arguments, the image's entry point included, and puts `lull run` in front. It also tells new pods when to start.
-// It never calls the API server, so no container waits for that.
+// It calls the API server only before it registers, so no container waits for that.
 package node
 
 import (
@@ -19,6 +19,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/inject/launch"
 	"lull.example/lull/internal/kube"
+	"lull.example/lull/internal/kube/grace"
 )
 
 const (
@@ -37,10 +38,12 @@ const (
 
 // A Node is safe for concurrent use.
 type Node struct {
-	key kube.Key
+	key          kube.Key
+	findStopping func(context.Context) (string, error) // see FindStopping
 
 	mu          sync.Mutex
 	registered  bool      // the runtime shows it each new container
+	postponed   bool      // it waits for a container to end, and will then register
 	runtimeSeen time.Time // when it last was, or when the node started
 	tooOld      error     // of the runtime
 	agentSeen   time.Time
@@ -48,7 +51,7 @@ type Node struct {
 }
 
 // Run serves until ctx ends. launcher is the lull command that containers get.
-func Run(ctx context.Context, key kube.Key, launcher, listen string) error {
+func Run(ctx context.Context, key kube.Key, launcher, listen string, findStopping func(context.Context) (string, error)) error {
 	program, err := os.ReadFile(launcher)
 	if err != nil {
 		return err
@@ -58,13 +61,15 @@ func Run(ctx context.Context, key kube.Key, launcher, listen string) error {
 	if err != nil {
 		return err
 	}
-	n := &Node{key: key, runtimeSeen: time.Now(), agentSeen: time.Now()}
+	n := &Node{key: key, findStopping: findStopping, runtimeSeen: time.Now(), agentSeen: time.Now()}
 	go n.watchAgent(ctx)
 	go n.stayRegistered(ctx)
+	ender := grace.NewEnder(key)
+	go ender.Run(ctx)
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", n.serveTurn)
 	mux.HandleFunc("GET /ready", n.serveReady)
-	mux.HandleFunc("POST /end/{container}", n.serveEnd)
+	mux.Handle(grace.Route, ender)
 	server := &http.Server{Addr: listen, Handler: mux, ReadHeaderTimeout: turnWait, IdleTimeout: turnWait}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	err = server.ListenAndServe()
@@ -90,6 +95,9 @@ func (n *Node) watchAgent(ctx context.Context) {
 
 func (n *Node) stayRegistered(ctx context.Context) {
 	for told := ""; ctx.Err() == nil; notify.Sleep(ctx, retryPeriod) {
+		if launch.Listening(nri.DefaultSocketPath) {
+			n.awaitQuiet(ctx)
+		}
 		connection, hangUp := context.WithCancel(ctx)
 		plugin, err := stub.New(n, stub.WithPluginName("lull"), stub.WithPluginIdx("90"), stub.WithOnClose(hangUp))
 		if err == nil {
@@ -109,6 +117,32 @@ func (n *Node) stayRegistered(ctx context.Context) {
 			}
 		})
 	}
+}
+
+// awaitQuiet returns once no container of the node is being stopped. New enrolled pods wait meanwhile, and no others do.
+func (n *Node) awaitQuiet(ctx context.Context) {
+	for told := ""; ctx.Err() == nil; notify.Sleep(ctx, retryPeriod) {
+		asking, cancel := context.WithTimeout(ctx, goneAfter/2)
+		why, err := n.findStopping(asking)
+		cancel()
+		n.locked(func() { n.postponed, n.runtimeSeen = why != "", time.Now() })
+		if err != nil {
+			why = err.Error()
+		}
+		if why == "" {
+			return
+		}
+		if why != told {
+			told = why
+			slog.Info("waiting to register until no container is being stopped", "reason", why)
+		}
+	}
+}
+
+func (n *Node) isPostponed() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.postponed
 }
 
 // Configure is the runtime's first call.
@@ -140,9 +174,7 @@ func (n *Node) CreateContainer(_ context.Context, pod *nri.PodSandbox, c *nri.Co
 	change := &nri.ContainerAdjustment{}
 	change.AddMount(&nri.Mount{Type: "bind", Source: launcherCopy, Destination: kube.Launcher, Options: []string{"bind", "ro"}})
 	change.AddMount(&nri.Mount{Type: "bind", Source: kube.SharedDir, Destination: kube.AgentDir, Options: []string{"bind", "ro", "nosuid", "nodev"}})
-	change.SetArgs(slices.Concat([]string{
-		kube.Launcher, "run", "--or-outside", "--group=" + group, "--name=" + name, "--permit=" + n.key.Permit(group, name), "--socket=" + kube.AgentDir + "/" + kube.SocketFile, "--",
-	}, c.Args))
+	change.SetArgs(slices.Concat(kube.Launch(group, name, n.key.Permit(group, name)), c.Args))
 	return change, nil, nil
 }
 
@@ -161,6 +193,10 @@ func (n *Node) serveTurn(w http.ResponseWriter, r *http.Request) {
 	ready, hopeless := n.runtimeState()
 	if hopeless != nil {
 		http.Error(w, "this pod starts outside the fleet, on a node that lull cannot serve: "+hopeless.Error(), http.StatusOK)
+		return
+	}
+	if n.isPostponed() {
+		http.Error(w, "lull registers with this node's runtime once no container is being stopped", http.StatusTooEarly)
 		return
 	}
 	if !ready {
@@ -193,10 +229,13 @@ func (n *Node) mayRelease(now time.Time) bool {
 	return true
 }
 
-// serveReady is the readiness probe of the agent's pod. A node that cannot be served must not hold up an installation.
+// serveReady is the readiness probe of the agent's pod. A node that cannot be served must not hold up an installation,
+// so it passes, with the reason as its text. The controller reads that.
 func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) {
 	ready, hopeless := n.runtimeState()
-	if hopeless == nil && (!ready || !launch.Listening(agentSocket)) {
+	if hopeless != nil {
+		http.Error(w, hopeless.Error(), http.StatusOK)
+	} else if !ready || !launch.Listening(agentSocket) {
 		http.Error(w, "the plugin or the agent is not up", http.StatusServiceUnavailable)
 	}
 }

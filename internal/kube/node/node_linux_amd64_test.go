@@ -45,20 +45,6 @@ func TestOnlyPreparedContainersAreEnrolled(t *testing.T) {
 	}
 }
 
-func TestEndingAContainerNeedsItsWarrant(t *testing.T) {
-	const id = "no-such-container"
-	n := &Node{key: "key"}
-	for warrant, want := range map[string]int{"": http.StatusForbidden, n.key.Warrant("other"): http.StatusForbidden, n.key.Warrant(id): http.StatusOK} {
-		request, answer := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
-		request.SetPathValue("container", id)
-		request.Header.Set(kube.WarrantHeader, warrant)
-		n.serveEnd(answer, request)
-		if answer.Code != want {
-			t.Errorf("the warrant %q got %d", warrant, answer.Code)
-		}
-	}
-}
-
 func TestPodsThatWaitedStartOneByOne(t *testing.T) {
 	n, now := new(Node), time.Now()
 	if !n.mayRelease(now) || n.mayRelease(now.Add(releasePeriod/2)) || !n.mayRelease(now.Add(releasePeriod)) {

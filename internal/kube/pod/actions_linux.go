@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -59,8 +60,17 @@ func runCommand(ctx context.Context, args []string) error {
 	if errors.Is(command.Err, exec.ErrDot) { // the container's own PATH chose it
 		command.Err = nil
 	}
-	command.Stdout, command.Stderr = os.Stdout, os.Stderr
-	return command.Run()
+	// The runtime gives kubelet no verdict while any process has the helper's output open. So the command gets a pipe
+	// in its place, and a timeout also ends the command's children.
+	output := struct{ io.Writer }{os.Stdout}
+	command.Stdout, command.Stderr, command.WaitDelay = output, output, pollPeriod
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	err := command.Run()
+	if errors.Is(err, exec.ErrWaitDelay) { // it succeeded, and left a child running
+		return nil
+	}
+	return err
 }
 
 func connect(ctx context.Context, address string) error {

@@ -11,19 +11,22 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"time"
 
 	"lull.example/lull/internal/inject/clock"
 	"lull.example/lull/internal/kube"
+	"lull.example/lull/internal/kube/grace"
 )
 
-// addressFile holds the pod's IP address, which only the gate is told.
-const addressFile = kube.HelperDir + "/address"
+// addressFile holds the pod's IP address, which only the gate is told. It lies beside the helper.
+const addressFile = "/address"
 
-var errUsage = errors.New("usage: lull-pod gate | probe SECONDS ACTION... | stop [sleep SECONDS | ACTION...]; lull's webhook writes these")
+var errUsage = errors.New("usage: lull-pod gate | probe OPTION... ACTION... | stop OPTION... [sleep SECONDS | ACTION...] | end; lull's webhook and chart write these")
 
 // Run runs one command line.
 func Run(args []string) error {
@@ -31,18 +34,15 @@ func Run(args []string) error {
 		return errUsage
 	}
 	ctx := context.Background()
-	switch command, args := args[0], args[1:]; {
-	case command == "gate":
+	switch args[0] {
+	case "gate":
 		return gate(ctx)
-	case command == "probe" && len(args) > 1:
-		timeout, timeoutErr := parseSeconds(args[0])
-		act, err := podAction(args[1:])
-		if err != nil || timeoutErr != nil {
-			return errors.Join(err, timeoutErr)
-		}
-		return podClock().probe(ctx, timeout, act)
-	case command == "stop":
-		return stop(ctx, podClock(), args)
+	case "probe":
+		return runProbe(ctx, podClock(), kube.NotesDir, args[1:], podAction)
+	case "stop":
+		return runStop(ctx, podClock(), kube.NotesDir, args[1:])
+	case "end":
+		return endContainers(ctx)
 	}
 	return errUsage
 }
@@ -53,7 +53,7 @@ func parseSeconds(text string) (time.Duration, error) {
 }
 
 func podAction(args []string) (action, error) {
-	address, err := os.ReadFile(addressFile)
+	address, err := os.ReadFile(filepath.Dir(os.Args[0]) + addressFile)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func podAction(args []string) (action, error) {
 
 // podClock returns the fleet's clock. It goes on in real time once that cannot be read, as in a container that is outside the fleet.
 func podClock() fleetClock {
-	last, lastRead, isLost := time.Duration(0), time.Now(), false
+	last, lastRead, isLost := time.Duration(time.Now().UnixNano()), time.Now(), false // one origin for all runs, as notes outlast a run
 	return func() time.Duration {
 		fleet, err := clock.Peek(kube.AgentDir + "/" + kube.ClockFile)
 		if isLost = isLost || err != nil; isLost {
@@ -73,29 +73,21 @@ func podClock() fleetClock {
 	}
 }
 
-// stop is a preStop hook. It keeps SIGTERM back until a pause is over, and then runs the pod's own hook.
-func stop(ctx context.Context, now fleetClock, hook []string) error {
-	if now.awaitRunning(ctx) {
-		now.sleep(ctx, kube.Linger)
-	}
-	if len(hook) == 0 {
-		return nil
-	}
-	if len(hook) == 2 && hook[0] == "sleep" {
-		delay, err := parseSeconds(hook[1])
-		now.sleep(ctx, delay)
-		return err
-	}
-	act, err := podAction(hook)
+// endContainers counts the grace periods of a node that has no agent, since its pods' periods are lengthened too.
+func endContainers(ctx context.Context) error {
+	key, err := kube.KeyFromEnvironment()
 	if err != nil {
 		return err
 	}
-	return act(ctx)
+	ender, mux := grace.NewEnder(key), http.NewServeMux()
+	go ender.Run(ctx)
+	mux.Handle(grace.Route, ender)
+	return (&http.Server{Addr: ":" + kube.NodePort, Handler: mux, ReadHeaderTimeout: turnTimeout, IdleTimeout: turnTimeout}).ListenAndServe()
 }
 
 // gate fills the pod's volume, and returns when the pod may start.
 func gate(ctx context.Context) error {
-	err := errors.Join(copySelf(kube.Helper), os.WriteFile(addressFile, []byte(os.Getenv("POD_IP")), 0o644))
+	err := errors.Join(copySelf(kube.Helper), os.WriteFile(kube.HelperDir+addressFile, []byte(os.Getenv("POD_IP")), 0o644))
 	if err != nil || runtime.GOARCH != "amd64" { // such a node has no agent
 		return err
 	}

@@ -2,9 +2,8 @@ package webhook
 
 import (
 	"cmp"
-	"regexp"
+	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 
 const (
 	helperVolume = "lull-pod"
+	notesVolume  = "lull-notes"
 	// gateUser is any user but root, for a pod that names none.
 	gateUser = 65532
 )
@@ -26,6 +26,8 @@ type Enroller struct {
 	Image string // lull's own
 	// LongestPause is added to each pod's grace period, which kubelet counts in real time.
 	LongestPause time.Duration
+	// OwnerOfJob returns the controller of a Job, or nil.
+	OwnerOfJob func(namespace, job string) (*meta.OwnerReference, error)
 }
 
 // WhyNot returns why a pod of an enrolled namespace is left as it is, or "".
@@ -54,49 +56,49 @@ func IsPrepared(c core.Container) bool {
 }
 
 // Enrol prepares a pod. A second call changes only the containers that other webhooks have added since the first.
-func (e Enroller) Enrol(namespace string, pod *core.Pod) {
+func (e Enroller) Enrol(namespace string, pod *core.Pod) error {
 	if WhyNot(pod) != "" || len(pod.Spec.Containers) == 0 { // the API server refuses the latter
-		return
+		return nil
+	}
+	group, err := e.groupOf(namespace, pod)
+	if err != nil {
+		return err
 	}
 	spec := &pod.Spec
 	annotate := func(name, value string) {
 		meta.SetMetaDataAnnotation(&pod.ObjectMeta, name, cmp.Or(pod.Annotations[name], value))
 	}
-	annotate(kube.GroupAnnotation, workloadOf(pod))
+	annotate(kube.GroupAnnotation, group)
 	annotate(kube.MainAnnotation, cmp.Or(pod.Annotations["kubectl.kubernetes.io/default-container"], spec.Containers[0].Name))
 	pod.Annotations[kube.ProofAnnotation] = e.Key.Proof(namespace, pod.Annotations[kube.GroupAnnotation])
 
 	at := slices.IndexFunc(spec.InitContainers, func(c core.Container) bool { return c.Name == kube.GateContainer })
 	gate := e.gate(pod)
 	if at < 0 {
-		spec.Volumes = append(spec.Volumes, core.Volume{Name: helperVolume, VolumeSource: core.VolumeSource{EmptyDir: &core.EmptyDirVolumeSource{}}})
-		const evictable = "cluster-autoscaler.kubernetes.io/safe-to-evict-local-volumes" // or the volume would pin the pod's node
-		pod.Annotations[evictable] = strings.TrimPrefix(pod.Annotations[evictable]+","+helperVolume, ",")
+		const evictable = "cluster-autoscaler.kubernetes.io/safe-to-evict-local-volumes" // or a volume would pin the pod's node
+		for _, volume := range []string{helperVolume, notesVolume} {
+			spec.Volumes = append(spec.Volumes, core.Volume{Name: volume, VolumeSource: core.VolumeSource{EmptyDir: &core.EmptyDirVolumeSource{}}})
+			pod.Annotations[evictable] = strings.TrimPrefix(pod.Annotations[evictable]+","+volume, ",")
+		}
 		e.lengthenGrace(pod)
 	} else { // another webhook may have put its container in front
 		gate = spec.InitContainers[at]
 		spec.InitContainers = slices.Delete(spec.InitContainers, at, at+1)
 	}
-	grace, _ := strconv.ParseInt(pod.Annotations[kube.GraceAnnotation], 10, 64) // lengthenGrace wrote it
+	turn := countSidecars(pod) // the first sidecar stops last
 	for i := range spec.InitContainers {
-		c := &spec.InitContainers[i]
-		prepare(pod, c, grace, c.RestartPolicy != nil && *c.RestartPolicy == core.ContainerRestartPolicyAlways)
+		if c := &spec.InitContainers[i]; isSidecar(*c) {
+			e.prepare(pod, c, turn)
+			turn--
+		} else if !IsPrepared(*c) && !IsSkipped(pod, c.Name) { // it may have no probes or hooks
+			c.VolumeMounts = append(c.VolumeMounts, core.VolumeMount{Name: helperVolume, MountPath: kube.HelperDir, ReadOnly: true})
+		}
 	}
 	for i := range spec.Containers {
-		prepare(pod, &spec.Containers[i], grace, true)
+		e.prepare(pod, &spec.Containers[i], 0)
 	}
 	spec.InitContainers = slices.Insert(spec.InitContainers, 0, gate)
-}
-
-func (e Enroller) lengthenGrace(pod *core.Pod) {
-	grace := int64(core.DefaultTerminationGracePeriodSeconds)
-	if pod.Spec.TerminationGracePeriodSeconds != nil {
-		grace = *pod.Spec.TerminationGracePeriodSeconds
-	}
-	pod.Annotations[kube.GraceAnnotation] = strconv.FormatInt(grace, 10)
-	if grace > 0 { // zero asks for no grace at all
-		pod.Spec.TerminationGracePeriodSeconds = new(grace + int64(e.LongestPause.Seconds()))
-	}
+	return nil
 }
 
 // gate returns an init container that passes the "restricted" level. It has the first container's resources,
@@ -133,31 +135,36 @@ func (e Enroller) gate(pod *core.Pod) core.Container {
 	}
 }
 
-// prepare gives a container the helper. Only one that lasts may have probes and hooks.
-func prepare(pod *core.Pod, c *core.Container, grace int64, lasts bool) {
-	if IsPrepared(*c) || IsSkipped(pod, c.Name) {
+// prepare gives the helper to a container that lasts. A skipped one needs its hook too, since it has the pod's lengthened grace period.
+func (e Enroller) prepare(pod *core.Pod, c *core.Container, turn int) {
+	if slices.ContainsFunc(c.VolumeMounts, func(m core.VolumeMount) bool { return m.Name == helperVolume }) {
 		return
 	}
-	c.VolumeMounts = append(c.VolumeMounts, core.VolumeMount{Name: helperVolume, MountPath: kube.HelperDir, ReadOnly: true})
-	if lasts {
-		rewriteProbes(c, grace)
-		rewritePreStop(c)
+	dir := kube.SkippedHelperDir
+	if !IsSkipped(pod, c.Name) {
+		dir = kube.HelperDir
+		e.rewriteProbes(pod, c)
 	}
+	c.VolumeMounts = append(c.VolumeMounts, core.VolumeMount{Name: helperVolume, MountPath: dir, ReadOnly: true}, core.VolumeMount{Name: notesVolume, MountPath: kube.NotesDir})
+	e.rewritePreStop(pod, c, path.Join(dir, path.Base(kube.Helper)), turn)
 }
 
-// scheduledTime ends the name of a CronJob's Job. It counts minutes since 1970.
-var scheduledTime = regexp.MustCompile(`-\d{8}$`)
-
-// workloadOf names the Deployment, CronJob or other workload that made a pod, or else the pod.
-func workloadOf(pod *core.Pod) string {
+// groupOf names the Deployment, CronJob or other workload that made a pod, or else the pod.
+func (e Enroller) groupOf(namespace string, pod *core.Pod) (string, error) {
 	owner := meta.GetControllerOf(pod)
 	switch {
+	case pod.Annotations[kube.GroupAnnotation] != "":
+		return pod.Annotations[kube.GroupAnnotation], nil
 	case owner == nil:
-		return cmp.Or(pod.Name, strings.TrimRight(pod.GenerateName, "-"))
+		return cmp.Or(pod.Name, strings.TrimRight(pod.GenerateName, "-")), nil
 	case owner.Kind == "ReplicaSet":
-		return strings.TrimSuffix(owner.Name, "-"+cmp.Or(pod.Labels["pod-template-hash"], pod.Labels["rollouts-pod-template-hash"]))
+		return strings.TrimSuffix(owner.Name, "-"+cmp.Or(pod.Labels["pod-template-hash"], pod.Labels["rollouts-pod-template-hash"])), nil
 	case owner.Kind == "Job":
-		return scheduledTime.ReplaceAllString(owner.Name, "")
+		maker, err := e.OwnerOfJob(namespace, owner.Name)
+		if maker != nil && maker.Kind == "CronJob" {
+			return maker.Name, nil
+		}
+		return owner.Name, err
 	}
-	return owner.Name
+	return owner.Name, nil
 }

@@ -15,9 +15,12 @@ import (
 // probeTimeout is the timeout that kubelet is given, in seconds. The helper keeps the probe's own, in fleet time.
 const probeTimeout = 24 * 60 * 60
 
+// Kubernetes' defaults.
+const usualPeriod, usualThreshold = 10, 3
+
 // rewriteProbes has the helper run each of a container's probes. See the package kube/pod.
-func rewriteProbes(c *core.Container, grace int64) {
-	for _, probe := range []*core.Probe{c.StartupProbe, c.LivenessProbe, c.ReadinessProbe} {
+func (e Enroller) rewriteProbes(pod *core.Pod, c *core.Container) {
+	for kind, probe := range map[string]*core.Probe{"startup": c.StartupProbe, "liveness": c.LivenessProbe, "readiness": c.ReadinessProbe} {
 		if probe == nil {
 			continue
 		}
@@ -25,25 +28,22 @@ func rewriteProbes(c *core.Container, grace int64) {
 		if action == nil { // kubelet cannot run it either
 			continue
 		}
-		command := slices.Concat([]string{kube.Helper, "probe", fmt.Sprint(max(probe.TimeoutSeconds, 1))}, action)
-		probe.ProbeHandler = core.ProbeHandler{Exec: &core.ExecAction{Command: command}}
-		probe.TimeoutSeconds = probeTimeout
-		if probe != c.ReadinessProbe && probe.TerminationGracePeriodSeconds == nil && grace > 0 {
-			probe.TerminationGracePeriodSeconds = new(grace) // or a hung container would get the pod's lengthened grace
+		if probe.Exec == nil { // kubelet expands $(NAME) and $$ in an exec probe, and nowhere else
+			for i, word := range action {
+				action[i] = strings.ReplaceAll(word, "$", "$$")
+			}
 		}
+		command := []string{
+			kube.Helper, "probe", "-container=" + c.Name, "-kind=" + kind,
+			fmt.Sprintf("-timeout=%ds", max(probe.TimeoutSeconds, 1)), fmt.Sprintf("-period=%ds", cmp.Or(probe.PeriodSeconds, usualPeriod)),
+		}
+		if grace := probe.TerminationGracePeriodSeconds; grace != nil && *grace > 0 {
+			command = append(command, fmt.Sprint("-threshold=", cmp.Or(probe.FailureThreshold, usualThreshold)), fmt.Sprintf("-grace=%ds", *grace))
+			probe.TerminationGracePeriodSeconds = e.lengthened(pod, *grace)
+		}
+		probe.ProbeHandler = core.ProbeHandler{Exec: &core.ExecAction{Command: append(command, action...)}}
+		probe.TimeoutSeconds = probeTimeout
 	}
-}
-
-// rewritePreStop has the helper wait out a pause before the container's own hook, if it has one.
-func rewritePreStop(c *core.Container) {
-	c.Lifecycle = cmp.Or(c.Lifecycle, &core.Lifecycle{})
-	var action []string
-	if hook := c.Lifecycle.PreStop; hook != nil && hook.Sleep != nil {
-		action = []string{"sleep", fmt.Sprint(hook.Sleep.Seconds)}
-	} else if hook != nil {
-		action = describe(c, core.ProbeHandler{Exec: hook.Exec, HTTPGet: hook.HTTPGet})
-	}
-	c.Lifecycle.PreStop = &core.LifecycleHandler{Exec: &core.ExecAction{Command: slices.Concat([]string{kube.Helper, "stop"}, action)}}
 }
 
 // describe writes a handler as the helper's arguments. It returns nil for one that is not valid.
@@ -61,9 +61,6 @@ func describe(c *core.Container, handler core.ProbeHandler) []string {
 		words = []string{"tcp", tcp.Host, portOf(c, tcp.Port)}
 	case handler.GRPC != nil:
 		words = []string{"grpc", fmt.Sprint(handler.GRPC.Port), *cmp.Or(handler.GRPC.Service, new(""))}
-	}
-	for i, word := range words {
-		words[i] = strings.ReplaceAll(word, "$(", "$$(") // kubelet expands $(NAME) in an exec probe, and in no other
 	}
 	return words
 }

@@ -17,8 +17,10 @@ import (
 // maxReview is over twice the largest object that the API server takes.
 const maxReview = 8 << 20
 
+const checkedAnnotation = "lull.example/checked"
+
 // Handler serves the webhooks. Anyone in the cluster can call it, so it asks isEnrolled about each pod's namespace.
-func Handler(enroller Enroller, isEnrolled func(namespace string) bool, isPaused func() bool) http.Handler {
+func Handler(enroller Enroller, isEnrolled func(namespace string) bool, mustWait func(namespace, pod string) (bool, error)) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /ready", func(http.ResponseWriter, *http.Request) {})
 	mux.Handle("POST /pods", reviewer(func(request *admission.AdmissionRequest, response *admission.AdmissionResponse) (err error) {
@@ -29,14 +31,31 @@ func Handler(enroller Enroller, isEnrolled func(namespace string) bool, isPaused
 		return err
 	}))
 	// A drain tries again after this answer, as it does for a disruption budget.
-	mux.Handle("POST /evictions", reviewer(func(_ *admission.AdmissionRequest, response *admission.AdmissionResponse) error {
-		if isPaused() {
+	mux.Handle("POST /evictions", reviewer(func(request *admission.AdmissionRequest, response *admission.AdmissionResponse) error {
+		waits, err := mustWait(request.Namespace, request.Name)
+		if waits {
 			response.Allowed = false
 			response.Result = &meta.Status{Code: http.StatusTooManyRequests, Reason: meta.StatusReasonTooManyRequests, Message: "lull has paused the fleet; see `lull status`"}
+			return nil
 		}
-		return nil
+		if err == nil {
+			response.PatchType = new(admission.PatchTypeJSONPatch)
+			response.Patch, err = markChecked(request.Object.Raw)
+		}
+		return err
 	}))
 	return mux
+}
+
+// markChecked annotates an eviction. Until that is done, the chart has the API server ask one replica after another.
+func markChecked(eviction []byte) ([]byte, error) {
+	var object meta.PartialObjectMetadata
+	err := json.Unmarshal(eviction, &object)
+	if err != nil {
+		return nil, fmt.Errorf("that is not an eviction: %w", err)
+	}
+	meta.SetMetaDataAnnotation(&object.ObjectMeta, checkedAnnotation, "true")
+	return json.Marshal([]jsonpatch.Operation{jsonpatch.NewOperation("add", "/metadata/annotations", object.Annotations)})
 }
 
 // patch compares two encodings of the typed pod, so it leaves alone the fields that a newer Kubernetes has.
@@ -47,7 +66,10 @@ func (e Enroller) patch(namespace string, object []byte) ([]byte, error) {
 		return nil, fmt.Errorf("that is not a pod: %w", err)
 	}
 	enrolled := pod.DeepCopy()
-	e.Enrol(namespace, enrolled)
+	err = e.Enrol(namespace, enrolled)
+	if err != nil {
+		return nil, err
+	}
 	changes := []jsonpatch.Operation{}
 	// The gate goes in by itself. A comparison would move each other init container's known fields down by one.
 	if len(pod.Spec.InitContainers) > 0 && len(enrolled.Spec.InitContainers) > 0 && pod.Spec.InitContainers[0].Name != enrolled.Spec.InitContainers[0].Name {

@@ -3,6 +3,7 @@ package webhook
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -22,7 +23,9 @@ import (
 	"lull.example/lull/internal/kube"
 )
 
-var enroller = Enroller{Key: "key", Image: "lull:dev", LongestPause: 10 * time.Minute}
+var enroller = Enroller{Key: "key", Image: "lull:dev", LongestPause: 10 * time.Minute, OwnerOfJob: func(_, job string) (*meta.OwnerReference, error) {
+	return map[string]*meta.OwnerReference{"report-29123456": {Kind: "CronJob", Name: "report"}}[job], nil
+}}
 
 const samplePod = `
 metadata:
@@ -39,7 +42,7 @@ spec:
       image: api
       ports: [{name: http, containerPort: 8080}]
       resources: {limits: {memory: 1Gi, example.com/gpu: 1}}
-      livenessProbe: {httpGet: {port: http, path: "/$(X)", httpHeaders: [{name: Key, value: v}]}, timeoutSeconds: 3}
+      livenessProbe: {httpGet: {port: http, path: "/$(X)", httpHeaders: [{name: Key, value: $$v}]}, timeoutSeconds: 3}
       readinessProbe: {exec: {command: [check, $(X)]}}
       lifecycle: {preStop: {sleep: {seconds: 4}}}
     - {name: logs, image: logs, livenessProbe: {tcpSocket: {port: 1}}}
@@ -47,7 +50,7 @@ spec:
 
 func post(path string, body []byte, paused bool) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
-	handler := Handler(enroller, func(namespace string) bool { return namespace == "shop" }, func() bool { return paused })
+	handler := Handler(enroller, func(namespace string) bool { return namespace == "shop" }, func(string, string) (bool, error) { return paused, nil })
 	handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, path, bytes.NewReader(body)))
 	return recorder
 }
@@ -80,23 +83,39 @@ func TestAPodIsPrepared(t *testing.T) {
 	must.Succeed(t, json.Unmarshal(patched, &fields))
 	group, name := kube.Member("api-1", pod.Annotations, "migrate")
 	for what, pair := range map[string][2]any{
-		"group":            {pod.Annotations[kube.GroupAnnotation], "api"},
-		"proof":            {pod.Annotations[kube.ProofAnnotation], enroller.Key.Proof("shop", "api")},
-		"other member":     {group + " " + name, "api-migrate api-1-migrate"},
-		"gate":             {gate.Name, kube.GateContainer},
-		"gate's limits":    {len(gate.Resources.Limits), 1},
-		"unknown field":    {fields.Spec.InitContainers[1]["futureField"], "kept"},
-		"init's hook":      {pod.Spec.InitContainers[1].Lifecycle == nil, true},
-		"grace":            {*pod.Spec.TerminationGracePeriodSeconds, int64(620)},
-		"liveness's grace": {*web.LivenessProbe.TerminationGracePeriodSeconds, int64(20)},
-		"liveness":         {web.LivenessProbe.Exec.Command[1:], []string{"probe", "3", "http", "", "8080", "/$$(X)", "Key", "v"}},
-		"readiness":        {web.ReadinessProbe.Exec.Command[1:], []string{"probe", "1", "exec", "check", "$(X)"}},
-		"preStop":          {web.Lifecycle.PreStop.Exec.Command[1:], []string{"stop", "sleep", "4"}},
-		"skipped":          {IsPrepared(logs) || logs.LivenessProbe.Exec != nil, false},
+		"group":               {pod.Annotations[kube.GroupAnnotation], "api"},
+		"proof":               {pod.Annotations[kube.ProofAnnotation], enroller.Key.Proof("shop", "api")},
+		"other member":        {group + " " + name, "api-migrate api-1-migrate"},
+		"gate":                {gate.Name, kube.GateContainer},
+		"gate's limits":       {len(gate.Resources.Limits), 1},
+		"unknown field":       {fields.Spec.InitContainers[1]["futureField"], "kept"},
+		"init's hook":         {pod.Spec.InitContainers[1].Lifecycle == nil, true},
+		"grace":               {*pod.Spec.TerminationGracePeriodSeconds, int64(635)},
+		"liveness's grace":    {web.LivenessProbe.TerminationGracePeriodSeconds == nil, true}, // so it is the pod's
+		"liveness":            {web.LivenessProbe.Exec.Command[1:], []string{"probe", "-container=web", "-kind=liveness", "-timeout=3s", "-period=10s", "http", "", "8080", "/$$(X)", "Key", "$$$$v"}},
+		"readiness":           {web.ReadinessProbe.Exec.Command[1:], strings.Fields("probe -container=web -kind=readiness -timeout=1s -period=10s exec check $(X)")},
+		"preStop":             {web.Lifecycle.PreStop.Exec.Command[1:], strings.Fields("stop -container=web -grace=20s -turn=0 sleep 4")},
+		"skipped":             {IsPrepared(logs) || logs.LivenessProbe.Exec != nil, false},
+		"skipped one's grace": {logs.Lifecycle.PreStop.Exec.Command, strings.Fields("/.lull-stop/lull-pod stop -container=logs -grace=20s -turn=0")},
 	} {
 		if !reflect.DeepEqual(pair[0], pair[1]) {
 			t.Errorf("%s: got %#v, want %#v", what, pair[0], pair[1])
 		}
+	}
+}
+
+func TestSidecarsAndProbesKeepTheirOwnGracePeriods(t *testing.T) {
+	_, pod := admit(t, "shop", must.Get(yaml.YAMLToJSON([]byte(`
+metadata: {name: job}
+spec:
+  initContainers: [{name: first, restartPolicy: Always}, {name: second, restartPolicy: Always, lifecycle: {preStop: {httpGet: {port: 80, path: "/$(X)$$"}}}}]
+  containers: [{name: work, livenessProbe: {tcpSocket: {port: 80}, terminationGracePeriodSeconds: 7}}]`))))
+	command := func(c core.Container) string { return strings.Join(c.Lifecycle.PreStop.Exec.Command[3:], " ") }
+	if first, second := command(pod.Spec.InitContainers[1]), command(pod.Spec.InitContainers[2]); first != "-grace=30s -turn=2" || second != "-grace=30s -turn=1 http  80 /$(X)$$" {
+		t.Errorf("the sidecars' hooks are %q and %q", first, second)
+	}
+	if probe := pod.Spec.Containers[0].LivenessProbe; *probe.TerminationGracePeriodSeconds < 607 || !slices.Contains(probe.Exec.Command, "-grace=7s") {
+		t.Errorf("the probe is %v", probe)
 	}
 }
 
@@ -131,22 +150,28 @@ func TestSomePodsAreLeftAlone(t *testing.T) {
 func TestGroupsAreNamedAfterWorkloads(t *testing.T) {
 	for owner, want := range map[[2]string]string{
 		{"ReplicaSet", "api-abc"}: "api", {"ReplicaSet", "bare"}: "bare", {"StatefulSet", "db-2"}: "db-2",
-		{"Job", "report-29123456"}: "report", {"Job", "once-2"}: "once-2",
+		{"Job", "report-29123456"}: "report", {"Job", "once-2"}: "once-2", {"Job", "backfill-20270109"}: "backfill-20270109",
 	} {
 		pod := core.Pod{ObjectMeta: meta.ObjectMeta{
 			Labels: map[string]string{"pod-template-hash": "abc"}, OwnerReferences: []meta.OwnerReference{{Kind: owner[0], Name: owner[1], Controller: new(true)}},
 		}}
-		if got := workloadOf(&pod); got != want {
+		if got := must.Get(enroller.groupOf("shop", &pod)); got != want {
 			t.Errorf("a pod of %v is in %q", owner, got)
 		}
 	}
 }
 
 func TestEvictionsWaitForAPause(t *testing.T) {
-	if !review(t, "/evictions", "shop", nil, false).Allowed {
-		t.Error("an eviction was refused with no pause")
+	eviction := []byte(`{"metadata":{"name":"api-1"}}`)
+	if response := review(t, "/evictions", "shop", eviction, false); !response.Allowed || !bytes.Contains(response.Patch, []byte(checkedAnnotation)) {
+		t.Errorf("with no pause the answer is %v", response)
 	}
-	if response := review(t, "/evictions", "shop", nil, true); response.Allowed || response.Result.Code != http.StatusTooManyRequests {
+	answer, cutOff := httptest.NewRecorder(), func(string, string) (bool, error) { return false, io.EOF }
+	Handler(enroller, nil, cutOff).ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/evictions", strings.NewReader(`{"request":{"object":{}}}`)))
+	if answer.Code == http.StatusOK {
+		t.Errorf("a replica that cannot ask the fleet answers %s, so no other is asked", answer.Body)
+	}
+	if response := review(t, "/evictions", "shop", eviction, true); response.Allowed || response.Result.Code != http.StatusTooManyRequests {
 		t.Errorf("in a pause the answer is %v", response)
 	}
 }

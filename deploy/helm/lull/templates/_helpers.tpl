@@ -10,6 +10,11 @@ nodeSelector: {{ merge (dict "kubernetes.io/os" "linux" "kubernetes.io/arch" "am
 tolerations: {{ toJson .Values.tolerations }}
 {{- end }}
 
+{{/* The rights with which a node reads the notes of containers that are stopping, and ends those containers. */}}
+{{- define "lull.ender" -}}
+{allowPrivilegeEscalation: false, capabilities: {drop: [ALL], add: [KILL, SYS_PTRACE]}, appArmorProfile: {type: Unconfined}}
+{{- end }}
+
 {{/* An environment variable from the Secret that the first coordinator fills: (list VARIABLE KEY). */}}
 {{- define "lull.secret" -}}
 {name: {{ index . 0 }}, valueFrom: {secretKeyRef: {name: lull-tickets, key: {{ index . 1 }}}}}

@@ -1,3 +1,6 @@
+{{ include "lull.account" (dict "name" "lull-node" "namespace" .Release.Namespace
+  "cluster" `[{apiGroups: [""], resources: [pods, events], verbs: [list]}]` "own" "[]") }}
+---
 apiVersion: apps/v1
 kind: DaemonSet
 metadata: {name: lull-agent}
@@ -7,7 +10,7 @@ spec:
     metadata:
       labels: {lull.example/part: agent}
     spec:
-      automountServiceAccountToken: false
+      serviceAccountName: lull-node
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       priorityClassName: system-node-critical
       nodeSelector: {kubernetes.io/os: linux, kubernetes.io/arch: amd64}
@@ -37,10 +40,36 @@ spec:
           volumeMounts: [{name: state, mountPath: /var/lib/lull}, {name: shared, mountPath: /dev/shm}]
         - name: node
           {{- include "lull.image" . | nindent 10 }}
-          command: [lull-kube, node]
+          command: [lull-kube, node, $(NODE)]
           env:
+            - {{ include "lull.field" (list "NODE" "spec.nodeName") }}
             - {{ include "lull.secret" (list "LULL_POD_KEY" "pod-key") }}
           resources: {requests: {cpu: 10m, memory: 32Mi}}
-          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL], add: [KILL]}}
+          securityContext: {{ include "lull.ender" . }}
           readinessProbe: {httpGet: {port: 7413, path: /ready}, periodSeconds: 2}
           volumeMounts: [{name: state, mountPath: /var/lib/lull}, {name: shared, mountPath: /dev/shm}, {name: nri, mountPath: /var/run/nri}]
+---
+# An arm64 node has no agent, but its enrolled pods' grace periods are lengthened too, and must be ended.
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: {name: lull-grace}
+spec:
+  selector: {matchLabels: {lull.example/part: grace}}
+  template:
+    metadata:
+      labels: {lull.example/part: grace}
+    spec:
+      automountServiceAccountToken: false
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+      nodeSelector: {kubernetes.io/os: linux, kubernetes.io/arch: arm64}
+      tolerations: [{operator: Exists}]
+      hostPID: true
+      hostNetwork: true
+      containers:
+        - name: grace
+          {{- include "lull.image" . | nindent 10 }}
+          command: [lull-pod, end]
+          env:
+            - {{ include "lull.secret" (list "LULL_POD_KEY" "pod-key") }}
+          resources: {requests: {cpu: 10m, memory: 16Mi}}
+          securityContext: {{ include "lull.ender" . }}

@@ -11,7 +11,11 @@ metadata: {name: lull-webhook}
 type: kubernetes.io/tls
 data: {{ toJson $tls }}
 ---
-# The controller fills this.
+# The controller fills these two.
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: lull-users}
+---
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: lull-nodes}
@@ -20,12 +24,14 @@ metadata: {name: lull-nodes}
   "cluster" `
   - {apiGroups: [""], resources: [nodes, namespaces], verbs: [get, list, watch]}
   - {apiGroups: [""], resources: [pods], verbs: [list, watch]}
+  - {apiGroups: [batch], resources: [jobs], verbs: [get]}
   - {apiGroups: [authorization.k8s.io], resources: [subjectaccessreviews], verbs: [create]}
   - {apiGroups: [lull.example], resources: [tickets], verbs: [list, watch, delete]}
   - {apiGroups: [lull.example], resources: [tickets/status], verbs: [update]}`
   "own" `
   - {apiGroups: [""], resources: [pods], verbs: [delete]}
-  - {apiGroups: [""], resources: [configmaps], resourceNames: [lull-nodes], verbs: [get, update]}`) }}
+  - {apiGroups: [apps], resources: [statefulsets], verbs: [list]}
+  - {apiGroups: [""], resources: [configmaps], resourceNames: [lull-nodes, lull-users], verbs: [get, update, patch]}`) }}
 ---
 apiVersion: v1
 kind: Service
@@ -89,8 +95,10 @@ webhooks:
     {{- end }}
   {{- end }}
   # Evicting the leading coordinator would end the pause, so lull's own pods wait too.
+  # A waiting drain asks every few seconds, so these have more tries, until a replica has had the fleet's answer.
   {{- range $name, $selector := dict "evictions" $enrolled "own-evictions" (printf `{matchLabels: {kubernetes.io/metadata.name: %q}}` $namespace) }}
-  - name: {{ $name }}.lull.example
+  {{- range $try := until 10 }}
+  - name: {{ $name }}-{{ $try }}.lull.example
     admissionReviewVersions: [v1]
     sideEffects: None
     timeoutSeconds: 2
@@ -98,7 +106,10 @@ webhooks:
     rules: [{operations: [CREATE], apiGroups: [""], apiVersions: [v1], resources: [pods/eviction]}]
     namespaceSelector: {{ $selector }}
     clientConfig: {caBundle: {{ $certificate }}, service: { {{- $service }}, path: /evictions}}
-    {{- if eq $name "own-evictions" }}
-    matchConditions: [{name: lulls-own, expression: "request.name.startsWith('lull-')"}]
-    {{- end }}
+    matchConditions:
+      - {name: not-yet-checked, expression: "!has(object.metadata.annotations) || !('lull.example/checked' in object.metadata.annotations)"}
+      {{- if eq $name "own-evictions" }}
+      - {name: lulls-own, expression: "request.name.startsWith('lull-')"}
+      {{- end }}
+  {{- end }}
   {{- end }}

@@ -6,12 +6,23 @@
 {{- $claims = .spec.volumeClaimTemplates }}
 {{- end }}
 {{- $count := int (.Values.coordinators | default 3) }}
-{{- if not .Values.coordinators }}
-{{- $nodes := len ((lookup "v1" "Node" "" "").items | default list) }}
-{{- if lookup "apps/v1" "StatefulSet" .Release.Namespace "lull-a" }}{{/* An upgrade keeps their number. Only three have a budget. */}}
-{{- $count = ternary 1 3 (empty (lookup "policy/v1" "PodDisruptionBudget" .Release.Namespace "lull-coordinators")) }}
-{{- else if has $nodes (list 1 2) }}
-{{- fail (printf "lull's three coordinators need a node each, and this cluster has %d. Add --set coordinators=1, or --set coordinators=3 if more nodes will come." $nodes) }}
+{{- $nodes := (lookup "v1" "Node" "" "").items | default list }}
+{{- if lookup "apps/v1" "StatefulSet" .Release.Namespace "lull-a" }}{{/* An upgrade keeps their number. */}}
+{{- $count = ternary 1 3 (empty (or (lookup "apps/v1" "StatefulSet" .Release.Namespace "lull-b") (lookup "apps/v1" "StatefulSet" .Release.Namespace "lull-c"))) }}
+{{- if ne (int (.Values.coordinators | default $count)) (int $count) }}
+{{- fail (printf "lull was installed with coordinators=%d, and that number cannot be changed." $count) }}
+{{- end }}
+{{- else if and (not .Values.coordinators) (has (len $nodes) (list 1 2)) }}
+{{- fail (printf "lull's three coordinators need a node each, and this cluster has %d. Add --set coordinators=1, or --set coordinators=3 if more nodes will come." (len $nodes)) }}
+{{- end }}
+{{- $onlyCopy := and (eq (int $count) 1) (not $claims) }}{{/* One node's disk has all that the fleet stores. */}}
+{{- range $node := $nodes }}
+{{- if and $onlyCopy $.Release.IsUpgrade (hasKey $node.metadata.labels "lull.example/coordinator-a") }}
+{{- range $label, $value := $.Values.nodeSelector }}
+{{- if ne (get $node.metadata.labels $label) (toString $value) }}
+{{- fail (printf "The only coordinator has its state on the disk of %s, which lacks the label %s=%v." $node.metadata.name $label $value) }}
+{{- end }}
+{{- end }}
 {{- end }}
 {{- end }}
 # The first coordinator fills this.
@@ -35,13 +46,13 @@ spec:
   ports:
     - {name: calls, port: 7411, protocol: TCP}
     - {name: clock, port: 7411, protocol: UDP}
-{{- if gt $count 1 }}
+{{- if or (gt $count 1) $onlyCopy }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: lull-coordinators}
 spec:
-  minAvailable: 2
+  minAvailable: {{ min $count 2 }}
   selector: {matchLabels: {lull.example/part: coordinator}}
 {{- end }}
 {{- $addresses := dict }}
@@ -59,6 +70,7 @@ metadata:
 spec:
   serviceName: lull
   podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete, rollingUpdate: null} # lull-control replaces them, one at a time
   selector: {matchLabels: {lull.example/coordinator: {{ $name }}}}
   template:
     metadata:
@@ -99,7 +111,7 @@ spec:
             - {{ include "lull.field" (list "NODE" "spec.nodeName") }}
             - {{ include "lull.field" (list "POD_IP" "status.podIP") }}
           resources: {requests: {cpu: 100m, memory: 256Mi}}
-          readinessProbe: {tcpSocket: {port: 7411}, periodSeconds: 2}
+          readinessProbe: {httpGet: {port: 7415}, periodSeconds: 2, timeoutSeconds: 2, successThreshold: 2}
           volumeMounts: [{name: home, mountPath: /var/lib/lull}]
   {{- if $claims }}
   persistentVolumeClaimRetentionPolicy: {whenDeleted: Delete}

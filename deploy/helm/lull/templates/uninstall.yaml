@@ -1,6 +1,7 @@
 {{ include "lull.account" (dict "name" "lull-uninstall" "namespace" .Release.Namespace
   "cluster" `
   - {apiGroups: [""], resources: [nodes], verbs: [list, patch]}
+  - {apiGroups: [""], resources: [pods], verbs: [list]}
   - {apiGroups: [admissionregistration.k8s.io], resources: [mutatingwebhookconfigurations], resourceNames: [lull], verbs: [delete]}`
   "own" `
   - {apiGroups: [""], resources: [pods], verbs: [list, create, deletecollection]}
@@ -13,12 +14,13 @@ metadata:
   name: lull-uninstall
   annotations: {helm.sh/hook: pre-delete, helm.sh/hook-delete-policy: "before-hook-creation,hook-succeeded"}
 spec:
+  backoffLimit: 0 # a refusal fails `helm uninstall` at once, and the Job stays with its log
   template:
     metadata:
       labels: {lull.example/part: uninstall}
     spec:
       serviceAccountName: lull-uninstall
-      restartPolicy: OnFailure
+      restartPolicy: Never
       {{- include "lull.placement" . | nindent 6 }}
       containers:
         - name: uninstall

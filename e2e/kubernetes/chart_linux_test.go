@@ -1,0 +1,61 @@
+package kubernetes_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// This release of Helm renders a chart with no more of a cluster than the chart's own lookups.
+const helm = "helm.sh/helm/v3/cmd/helm@v3.19.5"
+
+// renderUpgrade renders the chart for a made-up cluster with no storage class, in which some coordinators are installed.
+func renderUpgrade(t *testing.T, coordinators, values string) (string, error) {
+	kind := func(kind, plural string, namespaced bool) string {
+		return fmt.Sprintf(`{"kind": %q, "name": %q, "namespaced": %t}`, kind, plural, namespaced)
+	}
+	objects := map[string]string{
+		"/api/v1":                 `{"resources": [` + kind("Node", "nodes", false) + "," + kind("Secret", "secrets", true) + `]}`,
+		"/apis/apps/v1":           `{"resources": [` + kind("StatefulSet", "statefulsets", true) + `]}`,
+		"/apis/storage.k8s.io/v1": `{"resources": [` + kind("StorageClass", "storageclasses", false) + `]}`,
+		"/api/v1/nodes":           `{"apiVersion": "v1", "kind": "NodeList", "items": [{"metadata": {"name": "home", "labels": {"lull.example/coordinator-a": "true", "pool": "old"}}}]}`,
+	}
+	for _, name := range coordinators {
+		objects["/apis/apps/v1/namespaces/lull/statefulsets/lull-"+string(name)] = `{"apiVersion": "apps/v1", "kind": "StatefulSet", "spec": {}}`
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		if objects[r.URL.Path] == "" {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		_, _ = io.WriteString(w, objects[r.URL.Path])
+	}))
+	defer server.Close()
+	out, err := exec.CommandContext(t.Context(), "go", "run", helm, "template", "lull", repository+"/deploy/helm/lull", "--namespace=lull", "--kube-version=1.34.0",
+		"--is-upgrade", "--dry-run=server", "--kubeconfig=/dev/null", "--kube-apiserver="+server.URL, "--set="+values).CombinedOutput()
+	return string(out), err
+}
+
+func TestTheChartKeepsTheCoordinatorsState(t *testing.T) {
+	for _, test := range []struct {
+		installed, values string
+		refused           bool
+		says              string
+		times             int
+	}{
+		{"abc", "coordinators=1", true, "cannot be changed", 1},
+		{"a", "coordinators=3", true, "cannot be changed", 1},
+		{"a", "nodeSelector.pool=new", true, "on the disk of home", 1},
+		{"a", "nodeSelector.pool=old", false, "minAvailable: 1", 1},
+		{"abc", "coordinators=3,nodeSelector.pool=new", false, "type: OnDelete", 3},
+	} {
+		out, err := renderUpgrade(t, test.installed, test.values)
+		if (err != nil) != test.refused || strings.Count(out, test.says) != test.times {
+			t.Errorf("want %+v, and got %v:\n%.500s", test, err, out)
+		}
+	}
+}

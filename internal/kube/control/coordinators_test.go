@@ -1,0 +1,69 @@
+package control
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	apps "k8s.io/api/apps/v1"
+	core "k8s.io/api/core/v1"
+	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+
+	"lull.example/lull/internal/kube"
+)
+
+// Each case describes the pods a, b and c, and names those that may be deleted.
+func TestCoordinatorsAreReplacedOnlyWhileTheStateIsSafe(t *testing.T) {
+	now := time.Now()
+	for fleet, want := range map[string]string{
+		"ready, ready, ready":                      "",
+		"old ready, old ready, old ready":          "a",
+		"old ready cordoned, old ready, old ready": "b",
+		"old ready deleted, old ready, old ready":  "",
+		"young, old ready, old ready":              "",
+		"away, old ready, old ready":               "", // it is still copying
+		"ready, old ready, old ready":              "b",
+		"waits, old ready, old ready":              "b", // a new release needs two
+		"pending, old ready, old ready":            "",  // the new image is faulty
+		"old ready, old ready, old pending":        "c", // and it is rolled back
+		"away, away, waits":                        "ab",
+		"away young, away young, waits":            "",
+		"away":                                     "a",
+		"away cordoned":                            "",
+		"old ready":                                "a",
+	} {
+		var sets []apps.StatefulSet
+		var pods []core.Pod
+		nodes := map[string]*core.Node{}
+		for i, traits := range strings.Split(fleet, ",") {
+			name, is := "abc"[i:i+1], func(trait string) bool { return strings.Contains(traits, trait) }
+			set := apps.StatefulSet{ObjectMeta: meta.ObjectMeta{UID: types.UID(name)}}
+			pod := core.Pod{Spec: core.PodSpec{NodeName: name}, ObjectMeta: meta.ObjectMeta{
+				Name: name, Labels: map[string]string{kube.CoordinatorLabel: name}, OwnerReferences: []meta.OwnerReference{{UID: set.UID, Controller: new(true)}},
+			}}
+			pod.Status.ContainerStatuses = []core.ContainerStatus{{State: core.ContainerState{Running: &core.ContainerStateRunning{}}}}
+			nodes[name] = &core.Node{ObjectMeta: meta.ObjectMeta{Name: name, Labels: map[string]string{kube.HomeLabel + name: "true"}}, Spec: core.NodeSpec{Unschedulable: is("cordoned")}}
+			for trait, give := range map[string]func(){
+				"old":     func() { set.Status.UpdateRevision = "new" },
+				"ready":   func() { pod.Status.Conditions = []core.PodCondition{{Type: core.PodReady, Status: core.ConditionTrue}} },
+				"deleted": func() { pod.DeletionTimestamp = &meta.Time{} },
+				"young":   func() { pod.CreationTimestamp = meta.NewTime(now) },
+				"away":    func() { pod.Spec.NodeName = "empty" },
+				"pending": func() { pod.Status.ContainerStatuses = nil },
+			} {
+				if is(trait) {
+					give()
+				}
+			}
+			sets, pods = append(sets, set), append(pods, pod)
+		}
+		got := ""
+		for _, pod := range toReplace(sets, pods, nodes, now) {
+			got += pod.Name
+		}
+		if got != want {
+			t.Errorf("of %s, it replaces %q and not %q", fleet, got, want)
+		}
+	}
+}

@@ -1,0 +1,61 @@
+// Package grace counts containers' grace periods on their node, in fleet time. It imports no Kubernetes library.
+//
+// Kubelet counts real time, so the webhook lengthens each period, and lull must end a container when its own period is over.
+// Kubelet cannot be asked to: once it has begun to stop a container, it ignores a shorter period.
+// Nor can the container's hook, since the first process of a PID namespace takes no SIGKILL from inside.
+// So the hook leaves a note, and the node's Ender reads it.
+package grace
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"lull.example/lull/internal/base/proc"
+)
+
+// Notes is a folder of short texts. Each is the target of a symbolic link, so the node reads one without opening a pod's file.
+type Notes string
+
+// Write replaces a note.
+func (n Notes) Write(name string, values ...any) error {
+	n.Remove(name)
+	return os.Symlink(fmt.Sprintln(values...), filepath.Join(string(n), name))
+}
+
+// Read reports whether there is a note with such values.
+func (n Notes) Read(name string, values ...any) (found bool) {
+	text, err := os.Readlink(filepath.Join(string(n), name))
+	if err == nil {
+		_, err = fmt.Sscanln(text, values...)
+	}
+	return err == nil
+}
+
+// Remove drops a note, if there is one.
+func (n Notes) Remove(name string) { _ = os.Remove(filepath.Join(string(n), name)) }
+
+// EndAfter asks the node to kill the caller's container after this much fleet time.
+func (n Notes) EndAfter(left time.Duration) error {
+	self, err := proc.Identify(os.Getpid())
+	if err != nil {
+		return err
+	}
+	container, err := containerOf(self.Pid)
+	if err != nil {
+		return err
+	}
+	return n.Write(container, self.Start, int64(left))
+}
+
+// asked returns the time that EndAfter gave the container of a process.
+// The kernel gives a namespace's number out again, so a note counts only for a process that is as old as its writer.
+func (n Notes) asked(container string, process proc.ID) (left time.Duration, found bool) {
+	var writerStart uint64
+	found = Notes(proc.Path(process.Pid, "root"+string(n))).Read(container, &writerStart, &left)
+	return left, found && process.Start <= writerStart
+}
+
+// containerOf names a process's mount namespace. That is the one namespace which a pod's containers never share.
+func containerOf(pid int) (string, error) { return os.Readlink(proc.Path(pid, "ns/mnt")) }

@@ -1,0 +1,65 @@
+package pod
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"net"
+	"slices"
+	"time"
+
+	"lull.example/lull/internal/kube"
+	"lull.example/lull/internal/kube/grace"
+)
+
+// runStop is a preStop hook. It runs the container's own hook, and has the node count what is left of the grace period.
+func runStop(ctx context.Context, now fleetClock, notes grace.Notes, args []string) error {
+	flags := flag.NewFlagSet("stop", flag.ContinueOnError)
+	container := flags.String("container", "", "the container's name")
+	period := flags.Duration("grace", 0, "the pod's own grace period")
+	turn := flags.Int("turn", 0, "for a sidecar, its place in the order of stopping")
+	group := flags.String("group", "", "the group and the name under which a hook's command joins the fleet")
+	permit := flags.String("permit", "", "the permit for that")
+	err := flags.Parse(args)
+	if err != nil {
+		return err
+	}
+	notes.Read(graceNote(*container), period)
+	forgetProbes(notes, *container)
+	left, err := stop(ctx, now, *period, inFleet(flags.Args(), kube.AgentDir+"/"+kube.SocketFile, *group, *permit))
+	return errors.Join(err, notes.EndAfter(kube.TimeToEnd(left, *turn)))
+}
+
+// stop keeps SIGTERM back until a pause is over, and then runs a hook for at most the grace period. It returns what is left of that.
+func stop(ctx context.Context, now fleetClock, period time.Duration, hook []string) (left time.Duration, err error) {
+	if now.awaitRunning(ctx) {
+		now.sleep(ctx, kube.Linger)
+	}
+	end := now() + period
+	switch {
+	case len(hook) == 2 && hook[0] == "sleep":
+		var delay time.Duration
+		delay, err = parseSeconds(hook[1])
+		now.sleep(ctx, min(delay, period))
+	case len(hook) > 0:
+		var act action
+		act, err = podAction(hook)
+		if err == nil {
+			err = now.runUntil(ctx, end, act)
+		}
+	}
+	return end - now(), err
+}
+
+// inFleet has a hook's command join the fleet, so that a pause does not use up its `sleep`. A hook never waits for an agent.
+func inFleet(hook []string, socket, group, permit string) []string {
+	if len(hook) < 2 || hook[0] != "exec" {
+		return hook
+	}
+	agent, err := net.Dial("unix", socket)
+	if err != nil {
+		return hook
+	}
+	_ = agent.Close()
+	return slices.Concat(hook[:1], kube.Launch(group, group, permit), hook[1:])
+}

@@ -1,0 +1,60 @@
+package webhook
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"time"
+
+	core "k8s.io/api/core/v1"
+
+	"lull.example/lull/internal/kube"
+)
+
+func isSidecar(c core.Container) bool {
+	return c.RestartPolicy != nil && *c.RestartPolicy == core.ContainerRestartPolicyAlways
+}
+
+func countSidecars(pod *core.Pod) (count int) {
+	for _, c := range pod.Spec.InitContainers {
+		if isSidecar(c) {
+			count++
+		}
+	}
+	return count
+}
+
+// TimeToStop returns the most fleet time that a pod takes to stop, if hooks use up a grace period of so many seconds.
+func TimeToStop(pod *core.Pod, grace int64) time.Duration {
+	return kube.Linger + time.Duration(grace)*time.Second + kube.TimeToEnd(0, countSidecars(pod))
+}
+
+// lengthened returns the seconds that kubelet is given for a grace period.
+func (e Enroller) lengthened(pod *core.Pod, grace int64) *int64 {
+	return new(grace + int64((TimeToStop(pod, 0) + e.LongestPause + kube.RescueTime).Seconds()))
+}
+
+func (e Enroller) lengthenGrace(pod *core.Pod) {
+	grace := *cmp.Or(pod.Spec.TerminationGracePeriodSeconds, new(int64(core.DefaultTerminationGracePeriodSeconds)))
+	pod.Annotations[kube.GraceAnnotation] = strconv.FormatInt(grace, 10)
+	if grace > 0 { // zero asks for no grace at all
+		pod.Spec.TerminationGracePeriodSeconds = e.lengthened(pod, grace)
+	}
+}
+
+// rewritePreStop has the helper wait out a pause, run the container's own hook, and start the count of its grace period.
+func (e Enroller) rewritePreStop(pod *core.Pod, c *core.Container, helper string, turn int) {
+	command := []string{helper, "stop", "-container=" + c.Name, "-grace=" + pod.Annotations[kube.GraceAnnotation] + "s", fmt.Sprint("-turn=", turn)}
+	c.Lifecycle = cmp.Or(c.Lifecycle, &core.Lifecycle{})
+	hook := cmp.Or(c.Lifecycle.PreStop, &core.LifecycleHandler{})
+	if hook.Exec != nil && !IsSkipped(pod, c.Name) {
+		group := pod.Annotations[kube.GroupAnnotation] + "-hook"
+		command = append(command, "-group="+group, "-permit="+e.Key.Permit(group, group))
+	}
+	if hook.Sleep != nil {
+		command = append(command, "sleep", fmt.Sprint(hook.Sleep.Seconds))
+	} else {
+		command = append(command, describe(c, core.ProbeHandler{Exec: hook.Exec, HTTPGet: hook.HTTPGet})...)
+	}
+	c.Lifecycle.PreStop = &core.LifecycleHandler{Exec: &core.ExecAction{Command: command}}
+}
