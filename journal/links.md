@@ -78,6 +78,29 @@ so an acknowledged publish is sent again unmarked.
 | **NATS: the reply subject** | No limit counts it. A stream does not store it, so a plain publish leads to no stream's consumer. |
 | **Kafka: send a refused batch again** | It needs an answer, so producers that ask for none get no token. That is kafka-go's default, so there lull asks. |
 
+## Harmless tokens
+
+The designs above still lost messages: one breakpoint on a line that never ran put a token on every message, and each limit that the hooks did not test was a bug. They were replaced.
+
+| Design | Why or why not |
+|---|---|
+| Test each limit, and repair refusals | An eviction is no refusal, and sending again changed order and count. Deleted. |
+| A reply subject on a plain publish | It turns an event into a request for streams, imports and consumers without hooks. Deleted. |
+| Send digests of followed messages through the agents, and nothing through the broker | No limit would count them. But each send would wait for every host, and two equal messages would get one sender. Not built. |
+| No token in any queue | Nothing would cross one, not even a tag. |
+| **Only for followed requests, only where the broker has said that there is room, and only in the bytes that are written** | Chosen. [A few limits cannot be asked for](bugs/followed-token-meets-unknown-limit.md). |
+
+A NATS `Request` keeps its token in the reply subject for any breakpoint, since the connection made that subject up and nothing stores it. Entries of a replicated log never leave their process.
+
+These stacks crossed a queue before, and now end in `untraced`:
+
+- Every publish, JetStream message and Kafka record of a request that is not tagged, picked, stepped or named by `--trace`.
+- Those that a stream or topic with a limit in bytes may get, and those over half of a broker's limit on size.
+- Those of a sender that may not list streams or describe topics, or whose broker does not answer in time.
+- Those published while a NATS connection is down.
+
+A plain publish now leads to a stream's consumer too, and so does a record whose producer wants no acknowledgement.
+
 ## What it costs
 
 `go test ./internal/weave -run XXX -bench Links -benchtime 12x`, on one core of a shared AMD EPYC, with both ends and the broker in one process.

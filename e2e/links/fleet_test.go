@@ -212,7 +212,7 @@ func headingsFor(route string) (hops [][]string) {
 			hops = append(hops, []string{"sent earlier by " + from, "sent by " + from})
 		case "request": // its sender may have given up, or have had the answer before a capture came
 			hops = append(hops, []string{from, "sent earlier by " + from})
-		case "publish", "largest", "fetch", "franz", "kafkago", "sarama", "sarama-async":
+		case "publish", "fetch", "franz", "franz-largest", "kafkago", "sarama", "sarama-async":
 			hops = append(hops, []string{"sent earlier by " + from})
 		default:
 			hops = append(hops, []string{from})

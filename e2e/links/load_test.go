@@ -32,7 +32,8 @@ func checkUnderLoad(f *fleet) {
 			all := slices.Concat(routes(), poolRoutes, []string{"pool-batch:door"}, slices.Repeat([]string{everyHop}, len(ways)))
 			for random := rand.New(rand.NewPCG(*seed, client)); ctx.Err() == nil; {
 				ctx, cancel := context.WithTimeout(ctx, 3*time.Second) // its message may have gone with a process
-				_, request := f.request(ctx, all[random.IntN(len(all))])
+				route := all[random.IntN(len(all))]
+				_, request := f.request(ctx, route, followed(route)...)
 				if do(request) != nil {
 					<-ctx.Done()
 				}

@@ -4,6 +4,7 @@ package links
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,6 +36,19 @@ func routes() []string {
 	return list
 }
 
+// untaggedHop matches the hops that a stack crosses for any request.
+var untaggedHop = regexp.MustCompile(`^(http|h2|grpc|fast|fiber|to-fast|proxy|node|request|raft.*|pool.*):`)
+
+// followed returns the headers with which a route's messages get tokens. It has none if the route needs none.
+func followed(route string) []string {
+	for hop := range strings.SplitSeq(route, ",") {
+		if !untaggedHop.MatchString(hop) {
+			return []string{"Lull-Tag", "another"}
+		}
+	}
+	return nil
+}
+
 // poolRoutes pass no tag on, and lead nowhere once a job is in a batch.
 var poolRoutes = []string{"pool:door", "pool-value:door", "pool-twice:door", "http:a,pool:a,grpc:b", "franz:a,pool-value:a,request:b", "pool-twice:door,raft:door"}
 
@@ -45,7 +59,7 @@ func TestLinks(t *testing.T) {
 		name string
 		run  func(*fleet)
 	}{
-		{"stops", checkStops}, {"senders", checkSenders}, {"mine", checkMine}, {"captures", checkCaptures}, {"state", checkTraceState},
+		{"stops", checkStops}, {"unfollowed", checkUnfollowed}, {"senders", checkSenders}, {"mine", checkMine}, {"captures", checkCaptures}, {"state", checkTraceState},
 		{"loops", checkLoops}, {"pools", checkPools}, {"sizes", checkSizes}, {"chores", checkChores}, {"steps", checkSteps},
 		{"picks", checkPicks}, {"doors", checkDoors}, {"stops-at-doors", checkStopsAtDoors}, {"crowded", checkCrowdedPicks}, {"picks-under-load", checkPicksUnderLoad},
 		{"errors", checkErrors}, {"handlers", checkHandlers}, {"error-order", checkErrorOrder}, {"calls", checkCalls}, {"changes", checkChanges},
@@ -75,8 +89,23 @@ func checkStops(f *fleet) {
 			if stored = hit.ID; route == everyHop {
 				checkText(f, frames)
 			}
-		})
+		}, followed(route)...)
 		f.checkWhole(route, f.stack(stored))
+	}
+}
+
+// Neither a breakpoint for every request nor one for another trace puts a token on a message.
+func checkUnfollowed(f *fleet) {
+	parent := func(trace int) string { return "00-" + traceOf(trace) + "-0000000000000001-01" }
+	f.Admin.Do("break", "relay", "main.leaf")
+	f.Admin.Do("break", "relay", "main.fail", "--trace", traceOf(7))
+	for _, way := range []string{"publish", "stream", "franz", "kafkago", "sarama"} {
+		f.stopOn(way+":a", func(int, *api.Hit) {
+			if got := headings(f.stack("")); !slices.Equal(got, []string{"untraced"}) {
+				f.t.Errorf("%s has the headings %q", way, got)
+			}
+		}, "Traceparent", parent(8))
+		f.stopOn(way+":a", func(int, *api.Hit) { f.checkWhole(way+":a", f.stack("")) }, "Traceparent", parent(7))
 	}
 }
 
@@ -146,7 +175,7 @@ func checkMine(f *fleet) {
 func checkCaptures(f *fleet) {
 	for _, kind := range []string{"--capture", "--snapshot"} {
 		f.Admin.Do("break", "relay", "main.leaf", kind, "--times", "1")
-		id, succeed := f.send(everyHop)
+		id, succeed := f.send(everyHop, followed(everyHop)...)
 		succeed()
 		var frames []api.Frame
 		rig.Until(f.t, "the hit is listed", func() bool {
@@ -216,8 +245,8 @@ func checkPools(f *fleet) {
 		"pool-batch:door", "reassigned:a", "wrapped:a", "paired:a", "flushed:a", "copied:a",
 		"kept-mapped:a", "kept-behind:a", "kept-listed:a", "kept-queued:a", "kept-last:a",
 	} {
-		_, first := f.send(route)
-		_, second := f.send(route)
+		_, first := f.send(route, followed(route)...)
+		_, second := f.send(route, followed(route)...)
 		for range 2 {
 			f.Admin.Wait()
 			if frames := f.stack(""); !slices.Equal(headings(frames), []string{"untraced"}) {
@@ -233,19 +262,19 @@ func checkPools(f *fleet) {
 // Messages at a server's, a stream's and a producer's limit arrive, with no token if that would count.
 func checkSizes(f *fleet) {
 	f.Admin.Do("break", "relay", "main.leaf")
-	f.stopOn("largest:a", func(int, *api.Hit) { f.checkWhole("largest:a", f.stack("")) })
-	for _, route := range []string{"tight:a", "franz-largest:a"} {
+	f.stopOn("franz-largest:a", func(int, *api.Hit) { f.checkWhole("franz-largest:a", f.stack("")) }, "Lull-Tag", "another")
+	for _, route := range []string{"largest:a", "tight:a"} {
 		f.stopOn(route, func(int, *api.Hit) {
 			if got := headings(f.stack("")); !slices.Equal(got, []string{"untraced"}) {
 				f.t.Errorf("%s has the headings %q", route, got)
 			}
-		})
+		}, followed(route)...)
 	}
 	f.Admin.Finish()
 
 	f.Admin.Do("break", "relay", "main.leaf", "--capture")
 	for _, way := range []string{"unacknowledged", "archived", "franz", "kafkago", "kafkago-unacknowledged", "sarama", "sarama-idempotent"} {
-		_, request := f.request(f.t.Context(), "tight-"+way+":a")
+		_, request := f.request(f.t.Context(), "tight-"+way+":a", "Lull-Tag", "another")
 		if err := do(request); err != nil {
 			f.t.Error(err)
 		}

@@ -49,8 +49,8 @@ type PickTable struct {
 	selectors []abi.LullSelector
 }
 
-// NewPickTable takes from 1 to MaxTerms terms for each pick.
-func NewPickTable(terms map[Pick][]Term) *PickTable {
+// NewPickTable takes from 1 to MaxTerms terms for each pick, and the traces whose messages are to be followed. Those get the room that the picks leave.
+func NewPickTable(terms map[Pick][]Term, traces ...TraceID) *PickTable {
 	t := new(PickTable)
 	for pick, list := range terms {
 		var s abi.LullSelector
@@ -60,6 +60,11 @@ func NewPickTable(terms map[Pick][]Term) *PickTable {
 		}
 		s.Sealed = s.Seal(uint16(pick))
 		t.selectors = append(t.selectors, s)
+	}
+	for _, id := range traces {
+		if s := abi.LullSelectorOfTrace(abi.LullTraceID(id)); len(t.selectors) < MaxSelectors && !slices.Contains(t.selectors, s) {
+			t.selectors = append(t.selectors, s)
+		}
 	}
 	return t
 }

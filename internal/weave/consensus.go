@@ -5,11 +5,12 @@ package weave
 
 var raftPlan = plan{
 	transport: "hashicorp/raft's log",
-	added:     []string{"message.go", "raft.go"},
+	added:     []string{"message.go", "proposals.go", "raft.go"},
 	hooks: []hook{
-		{in: "Log", at: lastField, code: messageField},
+		{in: "logFuture", at: lastField, code: messageField},
 		{in: "deferError", at: lastField, code: "lullCall lullSent"},
 		{in: "Raft.ApplyLog", at: after("init"), code: "logFuture.lullPropose()"},
+		{in: "Raft.dispatchLogs", at: afterEach("applyLog.log.AppendedAt = now"), code: "applyLog.lullAppend()"},
 		{in: "deferError.Error", at: entry, code: "if $recv.lullCall.ID != 0 { defer $recv.lullCall.Await().End() }"},
 		{in: "Raft.runFSM", at: insteadOf("r.fsm.Apply"), code: "lullMachine{r.fsm}.apply"},
 		{in: "Raft.runFSM", at: insteadOf("batchingFSM.ApplyBatch"), code: "lullBatches{batchingFSM}.apply"},
@@ -18,7 +19,7 @@ var raftPlan = plan{
 
 var etcdApplyPlan = plan{
 	transport: "etcd's log",
-	added:     []string{"etcd_apply.go"},
+	added:     []string{"proposals.go", "etcd_apply.go"},
 	hooks:     []hook{{in: "uberApplier.Apply", at: entry, code: "if $0.Header != nil { defer lullResume(lullApply($0.ID, $0.Header.ID)) }"}},
 }
 

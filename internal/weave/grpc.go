@@ -6,6 +6,8 @@ var grpcPlan = plan{
 	hooks: []hook{
 		{in: "invoke", at: entry, code: "if log := lullStartLog($0); log != 0 { return lullLogInvoke(log, $0, $1, $2, $3, $4, $5) }"},
 		{in: "invoke", at: entry, code: "defer lullEnd(lullBegin($0))"},
+		{in: "encode", at: after("Marshal"), code: "if err == nil && lullIsLogging() { lullLogMessage(lullRequest, $0, $1, lullBytesOf($lhs)) }"},
+		{in: "recv", at: after("recvAndDecompress"), code: "if err == nil && lullIsLogging() { defer lullLogMessage(lullReplied, $1, m, lullBytesOf($lhs)) }"},
 		{in: "newClientStream", at: entry, code: "if $1 != unaryStreamDesc && !lullSheltered() { return lullNewStream($0, $1, $2, $3, $4) }"},
 		{in: "clientStream", at: lastField, code: "lull *lullStream"},
 		{in: "clientStream.withRetry", at: entry, code: "if $recv.desc != unaryStreamDesc && $recv.lullOutside() { return $recv.lullWithRetry($0, $1) }"},

@@ -3,28 +3,39 @@ package weave
 // Libraries of messages. Each plan puts a token on a message as it is sent, takes that off as it
 // comes in, and gives the message's type a method LullMessage, which the program's own code calls.
 
-// messageField holds what a message came with.
-const messageField = "lull *lullMessage"
+// Fields that the plans add, only to structs that have unexported ones already.
+const (
+	messageField   = "lull *lullMessage"  // what a message came with
+	topicsField    = "lull lullTopics"    // keeps that for a message that can have no such field
+	questionsField = "lull lullQuestions" // what the broker has said of its limits
+)
 
 // storing is for the publishes that a stream acknowledges.
 const storing = "defer lullSetStoring(lullSetStoring(true))"
 
 var natsPlan = plan{
 	transport: "NATS",
-	added:     []string{"message.go", "nats.go"},
+	added:     []string{"message.go", "broker.go", "nats.go", "nats_receive.go", "nats_streams.go"},
 	hooks: []hook{
-		{in: "Msg", at: lastField, code: messageField},
-		{in: "Conn", at: lastField, code: "lull lullUnanswered"},
-		{in: "Conn.publish", at: after("Lock"), code: "reply, hdr = $recv.lullMark(subj, reply, hdr, data)"},
+		{in: "Msg", at: lastField, code: messageField + "; lullCut int"},
+		{in: "Conn", at: lastField, code: "lull lullStreams"},
+		{in: "Conn.publish", at: entry, code: "var lull *lullPublish"},
+		{in: "Conn.publish", at: before("Lock"), code: "lull = $recv.lullPublish(subj, reply, data)"},
+		{in: "Conn.publish", at: after("Lock"), code: "reply, hdr = lull.mark($recv, subj, reply, hdr, data)"},
+		{in: "Conn.publish", at: beforeEach("nc.OutMsgs++"), code: "$recv.OutBytes -= lull.addedBytes()"},
+		{in: "Conn.publish", at: returns, code: "lull.finish($last)"},
 		{in: "js.PublishMsg", at: entry, code: storing},
 		{in: "js.PublishMsgAsync", at: entry, code: storing},
 		{in: "Conn.request", at: entry, code: "defer $recv.lullRequest(nil, $0).End()"},
 		{in: "Conn.requestWithContext", at: entry, code: "defer $recv.lullRequest($0, $1).End()"},
+		{in: "Conn.respHandler", at: entry, code: "$0.lullCutTail()"},
 		{in: "Msg.Respond", at: entry, code: "defer lullRespond().End()"},
 		{in: "Msg.RespondMsg", at: entry, code: "defer lullRespond().End()"},
-		{in: "Conn.processMsg", at: entry, code: "if $recv.lullRepeats($0) { return }; var lullArrived lullArrival"},
-		{in: "Conn.processMsg", at: insteadOf("DecodeHeadersMsg"), code: "lullArrived.decode"},
-		{in: "Conn.processMsg", at: after("Msg"), code: "$lhs.lull = lullArrived.message($recv, $lhs)"},
+		{in: "Conn.processErr", at: entry, code: "if $recv.lullIsRefusal($0) { return }"},
+		{in: "Conn.processMsg", at: entry, code: "if $recv.lullIsOwn($0) { return }"},
+		{in: "Conn.processMsg", at: entry, code: "var lull lullArrival; $0, $recv.ps.ma.hdr = lull.cutToken($0, $recv.ps.ma.hdr)"},
+		{in: "Conn.processMsg", at: after("Msg"), code: "$lhs.lull, $lhs.lullCut = lull.message($recv, $lhs), lull.cut"},
+		{in: "DecodeHeadersMsg", at: entry, code: "if $0 != nil { if $0 = lullWithoutToken($0); $0 == nil { return nil, nil } }"},
 		{in: "Conn.waitForMsgs", at: insteadOf("mcb"), code: "lullHandler(mcb).handle"},
 	},
 }
@@ -32,42 +43,60 @@ var natsPlan = plan{
 var jetStreamPlan = plan{
 	transport: "NATS JetStream",
 	added:     []string{"nats_jetstream.go"},
-	hooks:     []hook{{in: "jetStream.PublishMsg", at: entry, code: storing}, {in: "jetStream.PublishMsgAsync", at: entry, code: storing}},
+	hooks: []hook{
+		{in: "jetStream.PublishMsg", at: entry, code: storing},
+		{in: "jetStream.PublishMsgAsync", at: entry, code: storing},
+		// A consumer must count a pull's bytes as the server does, or it would wait for some that never come.
+		{in: "pullSubscription.decrementPendingMsgs", at: insteadOf("msg.Size"), code: "msg.LullSizeWithToken"},
+		{in: "pullConsumer.fetch", at: insteadOf("msg.Size"), code: "msg.LullSizeWithToken"},
+	},
 }
 
 var franzPlan = plan{
 	transport: "Kafka with franz-go",
-	added:     []string{"message.go", "franz.go"},
+	added:     []string{"message.go", "broker.go", "kafka.go", "franz.go"},
 	hooks: []hook{
 		{in: "Record", at: lastField, code: messageField},
-		{in: "Client.produce", at: before("userSize"), code: "$1.lullMark($0, $recv)"},
-		{in: "Client.finishRecordPromise", at: after("userSize"), code: "$0.Record.lullUnmark()"},
-		{in: "sink.handleReqRespBatch", at: entry, code: "if batch.lullRepeats(rp.ErrorCode) { return false, false }"},
+		{in: "sink", at: lastField, code: questionsField},
+		{in: "produceRequest", at: lastField, code: "lull map[string]lullSettings"},
+		{in: "Client.produce", at: before("userSize"), code: "$0 = $1.lullNote($0)"},
+		{in: "sink.doSequenced", at: entry, code: "$recv.lullAsk($0)"},
+		{in: "produceRequest.AppendTo", at: insteadOf("batch.appendTo"), code: "lullBatch{batch, $recv}.appendTo"},
+		{in: "Client.finishRecordPromise", at: entry, code: "$0.lullFinish($1)"},
 		{in: "*.maybeKeepRecord", at: entry, code: "$1.lullReceive()"},
 	},
 }
 
 var kafkaGoPlan = plan{
 	transport: "Kafka with kafka-go",
-	added:     []string{"message.go", "kafkago.go"},
+	added:     []string{"message.go", "broker.go", "kafka.go", "kafkago.go"},
 	hooks: []hook{
-		{in: "Message", at: lastField, code: messageField},
-		{in: "Writer.WriteMessages", at: before("batchMessages"), code: "$1 = $recv.lullMark($0, $1)"},
+		{in: "Writer", at: lastField, code: questionsField},
+		{in: "writeBatch", at: lastField, code: "lull lullFollowed; lullTopic string"},
+		{in: "Batch", at: lastField, code: topicsField},
+		{in: "Writer.WriteMessages", at: before("batchMessages"), code: "lullBeginBatching($0)"},
+		{in: "Writer.WriteMessages", at: after("batchMessages"), code: "lullEndBatching()"},
+		{in: "partitionWriter.newWriteBatch", at: after("newWriteBatch"), code: "$lhs.lullTopic = $recv.meta.topic"},
+		{in: "writeBatch.add", at: afterEach("b.msgs = append(b.msgs, msg)"), code: "$recv.lullNote()"},
 		{in: "partitionWriter.writeBatch", at: insteadOf("ptw.w.produce"), code: "ptw.w.lullProduce"},
-		{in: "Batch.ReadMessage", at: afterEach("msg.Headers = headers"), code: "msg.lullReceive()"},
+		{in: "writeBatch.complete", at: entry, code: "$recv.lullFinish($0)"},
+		{in: "Batch.ReadMessage", at: afterEach("msg.Headers = headers"), code: "msg.lullReceive(&$recv.lull)"},
 	},
 }
 
 var saramaPlan = plan{
 	transport: "Kafka with sarama",
-	added:     []string{"message.go", "sarama.go"},
+	added:     []string{"message.go", "broker.go", "kafka.go", "sarama.go"},
 	hooks: []hook{
-		{in: "ConsumerMessage", at: lastField, code: messageField},
-		{in: "ProducerMessage", at: lastField, code: "lullToken []byte; lullMarked bool"},
+		{in: "ProducerMessage", at: lastField, code: "lullOffer *lullSent; lull *lullSending"},
+		{in: "asyncProducer", at: lastField, code: questionsField},
+		{in: "partitionSet", at: lastField, code: "lullWasSent bool"},
+		{in: "partitionConsumer", at: lastField, code: topicsField},
 		{in: "syncProducer.*", at: afterEach("msg.expectation = expectation"), code: "msg.lullSentWith($0)"},
-		{in: "asyncProducer.dispatcher", at: before("ByteSize"), code: "msg.lullMark($recv.conf)"},
-		{in: "brokerProducer.handleSuccess", at: entry, code: "$recv.lullRepeat($0, $1)"},
-		{in: "ProducerMessage.clear", at: entry, code: "$recv.lullUnmark()"},
-		{in: "partitionConsumer.parseRecords", at: after("ConsumerMessage"), code: "$lhs[len($lhs)-1].lullReceive()"},
+		{in: "asyncProducer.dispatcher", at: before("ByteSize"), code: "msg.lullAccept()"},
+		{in: "produceSet.buildRequest", at: entry, code: "$recv.lullMark()"},
+		{in: "asyncProducer.returnSuccesses", at: entry, code: "lullFinish($0, nil)"},
+		{in: "asyncProducer.returnErrors", at: entry, code: "lullFinish($0, $1)"},
+		{in: "partitionConsumer.parseRecords", at: after("ConsumerMessage"), code: "$lhs[len($lhs)-1].lullReceive(&$recv.lull)"},
 	},
 }

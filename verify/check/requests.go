@@ -75,7 +75,7 @@ func (r *run) listedRequests(f *finding, e record.Event, inFlight map[uint64]spa
 			f.violate(e.At, "ticket %d is listed twice", ticket)
 		case e.At < life.from || life.to.Add(slack) < e.Command.Sent && r.fleetTime(span{life.to, e.Command.Sent}) > 3*slack:
 			f.violate(e.At, "ticket %d is listed, and was not in flight", ticket)
-		case (entry.Tag != "") != (ticket%tally.TaggedEvery == 0):
+		case (entry.Tag != "") != (tally.TagOf(ticket) != ""):
 			f.violate(e.At, "ticket %d is listed with the tag %q", ticket, entry.Tag)
 		case time.Duration(entry.AgeMS)*time.Millisecond > r.fleetTime(span{life.from, e.At})+slack:
 			f.violate(e.At, "ticket %d is said to be %d ms old, after at most %v of the fleet's time", ticket, entry.AgeMS, r.fleetTime(span{life.from, e.At}))

@@ -35,8 +35,8 @@ func runClient(s *service) error {
 		go c.work(rand.New(rand.NewPCG(uint64(s.Number), worker)))
 	}
 	if s.layout.Wide {
-		go c.sendEach(request{Mail: true}, 1e11, WatchedEvery)
-		go c.sendEach(request{Linger: true, Detours: 1}, 2e11+1, 2)
+		go c.sendEach(request{Mail: true}, firstMail, WatchedEvery)
+		go c.sendEach(request{Linger: true, Detours: 1}, firstLingering+1, 2)
 	}
 	select {}
 }
@@ -80,13 +80,20 @@ func (c *client) handle(ticket uint64, r request) (reply, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	r.Deadline = deadline.UnixNano()
-	answer, err := c.post(ctx, c.arrive(r), tagOf(ticket))
+	answer, err := c.post(ctx, c.arrive(r), TagOf(ticket))
 	return answer, c.blame(ticket, err)
 }
 
-func tagOf(ticket uint64) string {
-	if ticket%TaggedEvery == 0 {
+// A client's tickets for mail begin here, and end where those that linger begin.
+const firstMail, firstLingering = 1e11, 2e11
+
+// TagOf returns the tag with which a client sends a ticket. All mail has one, since lull follows no other request through a queue.
+func TagOf(ticket uint64) string {
+	switch own := ticket % 1e12; {
+	case ticket%TaggedEvery == 0:
 		return Tag
+	case firstMail <= own && own < firstLingering:
+		return "postman"
 	}
 	return ""
 }

@@ -17,6 +17,7 @@ type hookSettings struct {
 
 func settingsOf(orders *hostapi.Orders) *hookSettings {
 	var wanted token.Wanted
+	var traces []token.TraceID
 	terms := map[token.Pick][]token.Term{}
 	for _, intent := range orders.Intents.ByID {
 		if intent.Disabled {
@@ -26,11 +27,14 @@ func settingsOf(orders *hostapi.Orders) *hookSettings {
 		if intent.Location == api.AtError {
 			wanted |= token.WantsErrors
 		}
+		if trace := intent.Selector().Trace; !trace.IsZero() {
+			traces = append(traces, trace)
+		}
 		if intent.Pick != 0 {
 			terms[intent.Pick], _ = hostapi.TermsOf(intent.BreakpointSpec) // the coordinator has checked them
 		}
 	}
-	return &hookSettings{orders, wanted, token.NewPickTable(terms)}
+	return &hookSettings{orders, wanted, token.NewPickTable(terms, traces...)}
 }
 
 // messagesFor says which messages need a token for a breakpoint. Those of a tagged or picked request always have one.

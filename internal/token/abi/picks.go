@@ -38,6 +38,14 @@ func (p *LullPicks) add(number uint16) {
 	p.More = p.More || number != 0
 }
 
+// AddAll adds another list's picks.
+func (p *LullPicks) AddAll(more LullPicks) {
+	for _, number := range more.Numbers {
+		p.add(number)
+	}
+	p.More = p.More || more.More
+}
+
 // Flags of a token on the wire. It has one length, so picks take the place of a missing tag, or else of Above.
 const (
 	// LullFromRoot says that the caller serves no request, so this one enters the fleet with the call.
@@ -126,6 +134,24 @@ func (s *LullSelector) Seal(number uint16) uint64 {
 		sum = (sum ^ sum>>32 ^ term) * lullOdd
 	}
 	return sum&^0xffff | uint64(number)
+}
+
+// LullSelectorOfTrace says that some breakpoint waits for a trace. It has no number, and picks nothing.
+func LullSelectorOfTrace(id LullTraceID) LullSelector {
+	s := LullSelector{Terms: [LullMaxTerms]uint64{id[0], id[1]}}
+	s.Sealed = s.Seal(0)
+	return s
+}
+
+// HasTrace reports whether the list has that selector.
+func (s *LullSelectors) HasTrace(id LullTraceID) bool {
+	wanted := LullSelectorOfTrace(id)
+	for i := range min(s.Count, LullMaxSelectors) {
+		if s.List[i] == wanted {
+			return true
+		}
+	}
+	return false
 }
 
 // A LullKind is a part of a request that has names and values.

@@ -2,7 +2,12 @@
 
 package kgo
 
-import "sync"
+import (
+	"context"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
 
 // LullMessage returns what the record came with.
 func (r *Record) LullMessage() *sync.LullMessage {
@@ -12,68 +17,110 @@ func (r *Record) LullMessage() *sync.LullMessage {
 	return r.lull
 }
 
-// lullMark adds a token if one is wanted and fits. The record is the client's until lullUnmark.
-func (r *Record) lullMark(ctx sync.LullContext, cl *Client) {
-	if !sync.Lull.MayMark() || cl.cfg.acks.val == 0 || cl.cfg.maxProduceInflight > 1 { // lullRepeats needs an answer, and keeps no other order
-		return
+// lullFollowed is the context that the client keeps beside a record which lull follows. The record itself has the program's.
+type lullFollowed struct {
+	context.Context
+	sending sync.LullSending
+}
+
+func (r *Record) lullNote(ctx context.Context) context.Context {
+	if !sync.Lull.MayMark() {
+		return ctx
 	}
-	limit := int64(cl.maxRecordBatchBytesForTopic(r.Topic))
-	if buffered := cl.cfg.maxBufferedBytes; buffered > 0 && buffered < limit {
-		limit = buffered
+	if call := sync.Lull.Send(ctx); call.ID != 0 {
+		return &lullFollowed{ctx, call.Log("produce", r.Topic, r.Value)}
 	}
-	if r.userSize()+int64(sync.LullKafkaRoom+10*len(r.Headers)) > limit {
-		return
-	}
-	if call := sync.Lull.Send(ctx); call.ID != 0 && cl.OptValue("StreamingCompression") != true { // such a batch cannot be changed
-		call.Log("produce", r.Topic, r.Value)
-		r.Headers = append(r.Headers[:len(r.Headers):len(r.Headers)], RecordHeader{Key: sync.LullField, Value: call.Text()})
+	return ctx
+}
+
+func (pr promisedRec) lullFinish(err error) {
+	if followed, ok := pr.ctx.(*lullFollowed); ok {
+		followed.sending.Finish(err)
 	}
 }
 
-func (r *Record) lullUnmark() {
-	last := len(r.Headers) - 1
-	if last < 0 || r.Headers[last].Key != sync.LullField || !sync.Lull.HasSent() {
+// lullAsk gives a request the settings of each topic for which it has a followed record.
+func (s *sink) lullAsk(request *produceRequest) {
+	if !sync.Lull.HasSent() {
 		return
 	}
-	if r.Headers = r.Headers[:last]; last == 0 {
-		r.Headers = nil
+	for topic, batches := range request.batches.bs {
+		for _, batch := range batches {
+			if !batch.lullHasFollowed() {
+				continue
+			}
+			if request.lull == nil {
+				request.lull = map[string]lullSettings{}
+			}
+			request.lull[topic] = s.lullSettingsOf(topic)
+		}
 	}
 }
 
-// lullRepeats takes the tokens out of a batch that was too large, and has it sent again. It reports whether there were any.
-func (b *recBatch) lullRepeats(code int16) bool {
-	if !sync.LullIsTooLarge(int(code)) {
-		return false
-	}
-	removed, p := b.lullUnmark(), &b.owner.cl.producer
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.bufferedBytes -= removed
-	return removed > 0
-}
-
-func (b *recBatch) lullUnmark() (removed int64) {
-	b.owner.mu.Lock()
-	defer b.owner.mu.Unlock()
-	if !b.isOwnersFirstBatch() { // so it will be sent again anyway
-		return 0
-	}
+func (b *recBatch) lullHasFollowed() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	records := b.records
-	b.records, b.wireLength, b.v1wireLength = records[:0], recordBatchOverhead, 0
-	for _, record := range records {
-		size := record.userSize()
-		record.lullUnmark()
-		removed += size - record.userSize()
-		b.appendRecord(record, b.calculateRecordNumbers(record.Record))
+	for _, pr := range b.records {
+		if _, ok := pr.ctx.(*lullFollowed); ok {
+			return true
+		}
 	}
-	if removed > 0 {
-		b.tries.Add(-1)
-		b.owner.okOnSink = false // so that it waits for the answers to later batches
-		b.owner.resetBatchDrainIdx()
+	return false
+}
+
+func (s *sink) lullSettingsOf(topic string) lullSettings {
+	return s.lull.settingsOf(topic, func(names []string) lullSettings {
+		ctx, cancel := context.WithTimeout(s.cl.ctx, lullQuestionLife)
+		defer cancel()
+		request := kmsg.NewPtrDescribeConfigsRequest()
+		request.Resources = []kmsg.DescribeConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: topic, ConfigNames: names}}
+		response, err := request.RequestWith(ctx, s.cl.Broker(int(s.nodeID)))
+		if err != nil || len(response.Resources) != 1 {
+			return nil
+		}
+		settings := lullSettings{}
+		for _, entry := range response.Resources[0].Configs {
+			if entry.Value != nil {
+				settings[entry.Name] = *entry.Value
+			}
+		}
+		return settings
+	})
+}
+
+// A lullBatch is one that is being written as part of a request. It is locked.
+type lullBatch struct {
+	seqRecBatch
+	request *produceRequest
+}
+
+func (b lullBatch) appendTo(to []byte, version int16, id int64, epoch int16, transactional bool, compressor Compressor) ([]byte, ProduceBatchMetrics) {
+	written := b.seqRecBatch
+	if settings, isFollowed := b.request.lull[b.owner.topic]; isFollowed {
+		isCompressed := b.stream != nil
+		if !isCompressed && b.request.wireLength <= b.request.wireLengthLimit/2 && settings.takeTokens(len(b.records), int64(b.wireLength)) {
+			written.recBatch = b.withTokens()
+			b.request.wireLength += written.wireLength - b.wireLength
+		}
+		for _, pr := range b.records {
+			pr.lullFinish(nil)
+		}
 	}
-	return removed
+	to, metrics := written.appendTo(to, version, id, epoch, transactional, compressor)
+	b.attrs = written.attrs
+	return to, metrics
+}
+
+func (b lullBatch) withTokens() *recBatch {
+	marked := &recBatch{owner: b.owner, wireLength: recordBatchOverhead}
+	for _, pr := range b.records {
+		r := &Record{Key: pr.Key, Value: pr.Value, Headers: pr.Headers, Timestamp: pr.Timestamp}
+		if followed, ok := pr.ctx.(*lullFollowed); ok {
+			r.Headers = append(r.Headers[:len(r.Headers):len(r.Headers)], RecordHeader{Key: sync.LullField, Value: followed.sending.Text()})
+		}
+		marked.appendRecord(promisedRec{Record: r}, marked.calculateRecordNumbers(r))
+	}
+	return marked
 }
 
 func (r *Record) lullReceive() {
@@ -84,5 +131,8 @@ func (r *Record) lullReceive() {
 			kept = append(kept, h)
 		}
 	}
-	r.Headers, r.lull = kept, receipt.Message(false)
+	if len(kept) == 0 && len(r.Headers) > 0 {
+		kept = nil
+	}
+	r.Headers, r.lull = kept[:len(kept):len(kept)], receipt.Message(false)
 }

@@ -16,13 +16,47 @@ import (
 func lullLogInvoke(log lullLog, ctx context.Context, method string, request, reply interface{}, cc *ClientConn, opts []CallOption) error {
 	defer log.Leave()
 	log.Add(runtime.LullOperation, method)
-	log.AddBytes(runtime.LullRequest, lullPrint(nil, reflect.ValueOf(request), 0))
 	err := invoke(ctx, method, request, reply, cc, opts...)
-	if err == nil {
-		log.AddBytes(runtime.LullReplied, lullPrint(nil, reflect.ValueOf(reply), 0))
-	}
 	lullEndLog(log, err)
 	return err
+}
+
+func lullIsLogging() bool { return runtime.LullLogging() != 0 }
+
+const lullRequest, lullReplied = runtime.LullRequest, runtime.LullReplied
+
+// lullLogMessage logs the fields of a message that gRPC's own codec has just used with no lock. Any other
+// codec or message may guard its values in ways that lull does not know, so the log has their encoding.
+func lullLogMessage(kind runtime.LullTextKind, codec, message interface{}, encoded []byte) {
+	const stockCodec = "google.golang.org/grpc/encoding/proto"
+	c, m := reflect.Indirect(reflect.ValueOf(codec)), reflect.Indirect(reflect.ValueOf(message))
+	if c.IsValid() && c.Type().PkgPath() == stockCodec && m.Kind() == reflect.Struct && lullIsGenerated(m.Type()) {
+		encoded = lullPrint(nil, m, 0)
+	}
+	runtime.LullLogging().AddBytes(kind, encoded)
+}
+
+// lullBytesOf takes an encoded message, whose type depends on the version of gRPC.
+func lullBytesOf(encoded interface{}) []byte {
+	if buffers, ok := encoded.(interface{ Materialize() []byte }); ok {
+		return buffers.Materialize()
+	}
+	bytes, _ := encoded.([]byte)
+	return bytes
+}
+
+// lullIsGenerated reports whether protobuf itself reads and writes all the fields of a struct that lullPrint would show.
+func lullIsGenerated(t reflect.Type) bool {
+	switch reflect.Zero(reflect.PtrTo(t)).Interface().(type) {
+	case interface{ Marshal() ([]byte, error) }, interface{ Unmarshal([]byte) error }:
+		return false
+	}
+	for i := 0; i < t.NumField(); i++ {
+		if field := t.Field(i); lullFieldName(field) != "" && field.Tag.Get("protobuf")+field.Tag.Get("protobuf_oneof") == "" {
+			return false
+		}
+	}
+	return true
 }
 
 func lullEndLog(log lullLog, err error) {
@@ -63,6 +97,8 @@ func lullPrint(to []byte, v reflect.Value, depth int) []byte {
 			to = lullPrint(append(to, ": "...), entry.Value(), depth+1)
 		}
 		return append(to, '}')
+	case kind == reflect.Struct && !lullIsGenerated(v.Type()):
+		return append(to, '?')
 	case kind == reflect.Struct:
 		to = append(to, '{')
 		for i := 0; i < v.NumField() && hasRoom(); i++ {

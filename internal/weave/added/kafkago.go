@@ -4,7 +4,6 @@ package kafka
 
 import (
 	"context"
-	"errors"
 	"sync"
 )
 
@@ -13,67 +12,76 @@ func (m *Message) LullMessage() *sync.LullMessage {
 	if m == nil {
 		return nil
 	}
-	return m.lull
+	return sync.Lull.InTopic(m.Topic, m.Offset)
 }
 
-// lullMark returns copies of the messages, each with a token if one is wanted and fits.
-func (w *Writer) lullMark(ctx sync.LullContext, messages []Message) []Message {
-	call := sync.Lull.Send(ctx)
-	if call.ID == 0 {
-		return messages
+// lullBeginBatching comes before this goroutine adds its messages to batches.
+func lullBeginBatching(ctx context.Context) {
+	if call := sync.Lull.Send(ctx); call.ID != 0 {
+		followed := call
+		sync.Lull.Carry(&followed)
 	}
-	token, marked := Header{Key: sync.LullField, Value: call.Text()}, append([]Message(nil), messages...)
-	for i := range marked {
-		if m := &marked[i]; int64(m.totalSize())+sync.LullKafkaRoom <= w.batchBytes() {
-			call.Log("produce", w.Topic+m.Topic, m.Value) // only one is set
-			m.Headers = append(m.Headers[:len(m.Headers):len(m.Headers)], token)
-		}
-	}
-	return marked
 }
 
-// lullProduce sends a batch, and sends it again with no tokens if it was too large. It takes them out in any case.
+func lullEndBatching() { sync.Lull.Carry(nil) }
+
+// lullFollowed has the messages of a batch that lull follows, by index.
+type lullFollowed map[int]sync.LullSending
+
+// lullNote comes after a message has been added to the batch.
+func (b *writeBatch) lullNote() {
+	call, last := sync.Lull.Carried(), len(b.msgs)-1
+	if call == nil {
+		return
+	}
+	if b.lull == nil {
+		b.lull = lullFollowed{}
+	}
+	b.lull[last] = call.Log("produce", b.lullTopic, b.msgs[last].Value)
+}
+
+// lullProduce sends a batch, with tokens if they are wanted and harmless.
 func (w *Writer) lullProduce(key topicPartition, batch *writeBatch) (*ProduceResponse, error) {
-	marked := batch.lullUnmark()
-	if marked == nil {
-		return w.produce(key, batch)
+	sent := batch
+	if len(batch.lull) > 0 && w.lullSettingsOf(key.topic).takeTokens(len(batch.msgs), batch.bytes) {
+		sent = &writeBatch{msgs: append([]Message(nil), batch.msgs...)}
+		for i, sending := range batch.lull {
+			m := &sent.msgs[i]
+			m.Headers = append(m.Headers[:len(m.Headers):len(m.Headers)], Header{Key: sync.LullField, Value: sending.Text()})
+		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), w.writeTimeout())
-	defer cancel()
-	request := ProduceRequest{Partition: int(key.partition), Topic: key.topic, RequiredAcks: w.RequiredAcks, Compression: w.Compression, Records: &writerRecords{msgs: marked}}
-	if w.RequiredAcks == RequireNone { // or else a refusal would go unseen
-		request.RequiredAcks = RequireOne
+	for _, sending := range batch.lull {
+		sending.Finish(nil)
 	}
-	response, err := w.client(w.writeTimeout()).Produce(ctx, &request)
-	var refusal Error
-	if response != nil && errors.As(response.Error, &refusal) && sync.LullIsTooLarge(int(refusal)) {
-		request.Records = &writerRecords{msgs: batch.msgs}
-		response, err = w.client(w.writeTimeout()).Produce(ctx, &request)
-	}
-	if w.RequiredAcks == RequireNone {
-		return nil, err
-	}
-	return response, err
+	return w.produce(key, sent)
 }
 
-// lullUnmark returns the messages as they were, or nil if none had a token.
-func (b *writeBatch) lullUnmark() (marked []Message) {
-	for i := 0; i < len(b.msgs) && sync.Lull.HasSent(); i++ {
-		m, last := &b.msgs[i], len(b.msgs[i].Headers)-1
-		if last < 0 || m.Headers[last].Key != sync.LullField {
-			continue
-		}
-		if marked == nil {
-			marked = append(marked, b.msgs...)
-		}
-		if m.Headers = m.Headers[:last]; last == 0 {
-			m.Headers = nil
-		}
+func (b *writeBatch) lullFinish(err error) {
+	for _, sending := range b.lull {
+		sending.Finish(err)
 	}
-	return marked
 }
 
-func (m *Message) lullReceive() {
+func (w *Writer) lullSettingsOf(topic string) lullSettings {
+	if _, isStock := w.Transport.(*Transport); !isStock && w.Transport != nil { // the program's own would see the question
+		return nil
+	}
+	client := w.client(lullQuestionLife)
+	return w.lull.settingsOf(topic, func(names []string) lullSettings {
+		resource := DescribeConfigRequestResource{ResourceType: ResourceTypeTopic, ResourceName: topic, ConfigNames: names}
+		response, err := client.DescribeConfigs(context.Background(), &DescribeConfigsRequest{Resources: []DescribeConfigRequestResource{resource}})
+		if err != nil || len(response.Resources) != 1 {
+			return nil
+		}
+		settings := lullSettings{}
+		for _, entry := range response.Resources[0].ConfigEntries {
+			settings[entry.ConfigName] = entry.ConfigValue
+		}
+		return settings
+	})
+}
+
+func (m *Message) lullReceive(topics *lullTopics) {
 	var receipt sync.LullReceipt
 	kept := m.Headers[:0]
 	for _, h := range m.Headers {
@@ -84,5 +92,5 @@ func (m *Message) lullReceive() {
 	if len(kept) == 0 && len(m.Headers) > 0 {
 		kept = nil
 	}
-	m.Headers, m.lull = kept, receipt.Message(false)
+	m.Headers, m.Topic = kept[:len(kept):len(kept)], topics.With(m.Topic, m.Offset, receipt.Message(false))
 }

@@ -9,4 +9,6 @@ import "sync"
 type (
 	lullMessage = sync.LullMessage
 	lullSent    = sync.LullCall
+	lullSending = sync.LullSending
+	lullTopics  = sync.LullTopics
 )

@@ -9,10 +9,25 @@ func (l *Log) LullMessage() *sync.LullMessage {
 	if l == nil {
 		return nil
 	}
-	return l.lull.OrUnmarked()
+	return lullRecall(l.lullID()).OrUnmarked()
 }
 
-func (f *logFuture) lullPropose() { f.lullCall, f.log.lull = sync.Lull.Propose(nil) }
+func (f *logFuture) lullPropose() { f.lullCall, f.lull = sync.Lull.Propose(nil) }
+
+// A lullEntryID has the time too, since one process may be in several clusters.
+type lullEntryID struct {
+	index, term uint64
+	appendedAt  int64
+}
+
+func (l *Log) lullID() lullEntryID { return lullEntryID{l.Index, l.Term, l.AppendedAt.UnixNano()} }
+
+// lullAppend comes once the leader has given the entry its place in the log.
+func (f *logFuture) lullAppend() {
+	if f.lull != nil {
+		lullRemember(f.log.lullID(), f.lull)
+	}
+}
 
 func lullResume(before *sync.LullInbound) { sync.Lull.Resume(before) }
 

@@ -109,13 +109,34 @@ func (log LullLog) End(status string) {
 	log.change(func(call *LullLoggedCall, _ *[LullTextKinds]LullExcerpt) { call.End = now })
 }
 
-// Log notes a message that has been given a token.
-func (call LullCall) Log(verb, subject string, body []byte) {
+// A LullSending is a message that a library has taken from the program.
+type LullSending struct {
+	LullCall
+	log LullLog
+}
+
+// Log lists such a message among its request's calls.
+func (call LullCall) Log(verb, subject string, body []byte) LullSending {
 	if call.ID == 0 || !call.Proven || !lullIsChosen(call.Serving) || !LullMayLog() {
-		return
+		return LullSending{LullCall: call}
 	}
 	log := lullAddToLog(call.Serving, call.ID)
 	log.Add(LullOperation, verb+" "+subject)
 	log.AddBytes(LullRequest, body)
-	log.End("sent")
+	return LullSending{call, log}
+}
+
+// Finish with no error says that the message has been written. An error may come after that, and replaces it.
+func (s LullSending) Finish(err error) {
+	if err == nil || s.log == 0 {
+		s.log.End("sent")
+		return
+	}
+	all, index := lullCallLog(), s.log%LullMaxLogged
+	lock(&lullLogLock)
+	if all.Calls[index].Number == uint64(s.log) {
+		all.Calls[index].End, all.Texts[index][LullStatus].Size = 0, 0
+	}
+	unlock(&lullLogLock)
+	s.log.End(err.Error())
 }

@@ -65,7 +65,7 @@ func (s *lullSearch) inValue(t *abi.Type, at unsafe.Pointer, fixed bool) {
 			if request := *(*unsafe.Pointer)(value); request != nil {
 				s.inChanging(add(request, lullHTTPRequest.context))
 			}
-		case field.Typ == s.context && (fixed || field.Embedded()): // its methods read an embedded one with no lock
+		case field.Typ == s.context && (fixed || toRType(t).pkgpath() == "context"): // that package never replaces a parent
 			s.inInterface((*iface)(value))
 		case field.Typ == s.context:
 			s.inChanging(value)

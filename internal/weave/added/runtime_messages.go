@@ -3,7 +3,7 @@
 package runtime
 
 // The life of a message, which its sender need not wait for: in a queue, or in a replicated log.
-// A token on every message would cost too much, so only those get one that a breakpoint could use.
+// A token changes what a broker carries and stores, so only the messages of requests that a user follows get one.
 
 import (
 	"internal/runtime/atomic"
@@ -24,9 +24,28 @@ func (LullMessages) MayMark() bool { return lullCore.Wanted|lullCore.Step|lullCo
 // HasSent reports whether any message has had a token.
 func (LullMessages) HasSent() bool { return lullCore.Outbox != nil }
 
-// Send notes that this goroutine sends a message. The call's ID is zero if no breakpoint could use that.
-func (m LullMessages) Send(ctx LullContext) LullCall {
-	call := m.note(ctx)
+// Send notes that this goroutine sends a message. The call's ID is zero unless it is followed.
+func (m LullMessages) Send(ctx LullContext) LullCall { return lullCopySender(m.note(ctx, false)) }
+
+// Request is Send for a token that is neither stored nor counted. The call has an ID if any breakpoint could use that.
+func (m LullMessages) Request(ctx LullContext) LullCall {
+	return lullCopySender(m.note(ctx, lullCore.Wanted&LullWantsAll != 0))
+}
+
+// IsFollowed reports whether a user has tagged or picked the call's request, has named its trace, or steps through it.
+func (call LullCall) IsFollowed() bool {
+	in := call.Serving
+	return call.Step != 0 || call.Proven && (lullIsChosen(in) ||
+		in.ID&LullTraced != 0 && lullCore.Wanted&LullWantsTraced != 0 && lullCore.Selectors.HasTrace((*LullTracedInbound)(unsafe.Pointer(in)).Trace))
+}
+
+// Carry lets the hooks that this goroutine passes next know whose messages it sends. Nil ends that.
+func (LullMessages) Carry(call *LullCall) { LullCarry(call) }
+
+// Carried returns what Carry was given.
+func (LullMessages) Carried() *LullCall { return getg().lullCarried }
+
+func lullCopySender(call LullCall) LullCall {
 	if call.Proven && lullIsAwaited(call.Serving) && lullMayCopy() {
 		lullStepIn(call.ID)
 	}
@@ -43,7 +62,7 @@ func lullMayCopy() bool {
 	return until-now < burst*interval && lullCopiesUntil.CompareAndSwap(until, max(until, now)+interval)
 }
 
-func (m LullMessages) note(ctx LullContext) (call LullCall) {
+func (m LullMessages) note(ctx LullContext, anyRequest bool) (call LullCall) {
 	gp := getg()
 	if !m.MayMark() || gp.lull.Sheltered != 0 {
 		return call
@@ -53,10 +72,9 @@ func (m LullMessages) note(ctx LullContext) (call LullCall) {
 		named, _ = ctx.Value(LullKey{}).(*LullInbound)
 	}
 	in, proven := lullClaim(gp, named)
-	step, wanted := lullStepOf(gp, in, proven), lullCore.Wanted
-	isPicked := proven && (lullIsChosen(in) || wanted&LullWantsTraced != 0 && in.ID&LullTraced != 0)
-	if step == 0 && wanted&LullWantsAll == 0 && !isPicked {
-		return call
+	call = LullCall{Serving: in, LullCallTraits: LullCallTraits{Step: lullStepOf(gp, in, proven), Proven: proven}}
+	if !anyRequest && !call.IsFollowed() {
+		return LullCall{}
 	}
 	box := lullOutbox()
 	number := atomic.Xadd64(&box.Count, 1) % (1 << LullNumberBits)
@@ -65,7 +83,8 @@ func (m LullMessages) note(ctx LullContext) (call LullCall) {
 	atomic.Store64(&note.ID, 0)
 	note.Serving, note.Sender, note.Proven, note.Handles = in, uintptr(unsafe.Pointer(gp)), proven, gp.lull.Record.Handler
 	atomic.Store64(&note.ID, id)
-	return LullCall{ID: id, Serving: in, LullCallTraits: LullCallTraits{Step: step, Proven: proven}}
+	call.ID = id
+	return call
 }
 
 func lullOutbox() *LullOutbox {
@@ -148,10 +167,10 @@ type LullMessage LullTracedInbound
 // lullUnmarked is each message that came with nothing.
 var lullUnmarked LullMessage
 
-// Propose is Send for an entry of a replicated log. The message is nil if the call has no ID.
+// Propose is Request for an entry of a replicated log. The message is nil if the call has no ID.
 func (m LullMessages) Propose(ctx LullContext) (LullCall, *LullMessage) {
-	call := m.note(ctx)
-	call.Log("propose", "an entry", nil)
+	call := m.note(ctx, lullCore.Wanted&LullWantsAll != 0)
+	call.Log("propose", "an entry", nil).Finish(nil)
 	return call, lullProposal(&call)
 }
 
@@ -234,7 +253,11 @@ func (r *LullReceipt) Message(isRequest bool) *LullMessage {
 	if LullAccepted(); !r.isRead {
 		return &lullUnmarked
 	}
-	picks := r.picker.picksWith(&r.token)
+	// Whether a message has a token depends on others' breakpoints, so its own headers count either way.
+	picks := r.token.Unpack(lullCore.TagKey)
+	if r.picker != nil {
+		picks.AddAll(r.picker.Picks())
+	}
 	r.token.Tag = r.labels.Tag(r.token.Tag)
 	isTraced := r.labels.Trace != LullTraceID{}
 	if r.token == (LullToken{}) && !isTraced && picks == (LullPicks{}) {

@@ -9,7 +9,7 @@ func (m *ConsumerMessage) LullMessage() *sync.LullMessage {
 	if m == nil {
 		return nil
 	}
-	return m.lull
+	return sync.Lull.InTopic(m.Topic, m.Offset)
 }
 
 // LullSent is for a message that this goroutine is about to give to a producer.
@@ -22,12 +22,20 @@ func (m *ProducerMessage) LullSent() *ProducerMessage {
 
 // lullSentWith takes a context, or anything else for none.
 func (m *ProducerMessage) lullSentWith(context interface{}) {
-	if m.lullToken = nil; sync.Lull.MayMark() {
+	if m.lullOffer = nil; sync.Lull.MayMark() {
 		ctx, _ := context.(sync.LullContext)
 		if call := sync.Lull.Send(ctx); call.ID != 0 {
-			m.lullToken = call.Text()
-			call.Log("produce", m.Topic, lullBytesOf(m.Value))
+			followed := call
+			m.lullOffer = &followed
 		}
+	}
+}
+
+// lullAccept notes that a producer has taken the message. A select statement may have only offered it.
+func (m *ProducerMessage) lullAccept() {
+	if m.lullOffer != nil {
+		sending := m.lullOffer.Log("produce", m.Topic, lullBytesOf(m.Value))
+		m.lullOffer, m.lull = nil, &sending
 	}
 }
 
@@ -40,64 +48,66 @@ func lullBytesOf(value Encoder) []byte {
 	return bytes
 }
 
-// lullMark adds the token if it fits. The message is the producer's until lullUnmark.
-func (m *ProducerMessage) lullMark(config *Config) {
-	if m.retries > 0 {
-		return
-	}
-	m.lullUnmark()
-	token := m.lullToken
-	if m.lullToken = nil; token == nil || !config.Version.IsAtLeast(V0_11_0_0) || config.Producer.RequiredAcks == NoResponse {
-		return
-	}
-	const recordVersion = 2
-	if m.ByteSize(recordVersion)+sync.LullKafkaRoom <= config.Producer.MaxMessageBytes {
-		m.Headers = append(m.Headers[:len(m.Headers):len(m.Headers)], RecordHeader{Key: []byte(sync.LullField), Value: token})
-		m.lullMarked = true
+// lullFinish comes before messages are given back to the program.
+func lullFinish(messages []*ProducerMessage, err error) {
+	for _, m := range messages {
+		if m.lullAccept(); m.lull != nil {
+			m.lull.Finish(err)
+			m.lull = nil
+		}
 	}
 }
 
-func (m *ProducerMessage) lullUnmark() {
-	last := len(m.Headers) - 1
-	if m.lullMarked && last >= 0 && string(m.Headers[last].Key) == sync.LullField {
-		if m.Headers = m.Headers[:last]; last == 0 {
-			m.Headers = nil
-		}
-	}
-	m.lullMarked = false
-}
-
-// lullRepeat sends each batch that was too large again, with no tokens, and puts the new answer in place of the refusal.
-func (bp *brokerProducer) lullRepeat(sent *produceSet, response *ProduceResponse) {
-	if response == nil || !sync.Lull.HasSent() {
+// lullMark adds tokens to the producer's own records, if they are wanted and harmless.
+func (ps *produceSet) lullMark() {
+	if !sync.Lull.HasSent() {
 		return
 	}
-	sent.eachPartition(func(topic string, partition int32, set *partitionSet) {
-		block := response.GetBlock(topic, partition)
-		if block == nil || !sync.LullIsTooLarge(int(block.Err)) || !set.lullUnmark() {
-			return
+	ps.eachPartition(func(topic string, partition int32, set *partitionSet) {
+		batch := set.recordsToSend.RecordBatch // nil if the producer's format has no headers
+		mayMark := batch != nil && !set.lullWasSent && ps.bufferBytes+ps.bufferCount*lullRecordRoom <= int(MaxRequestSize)/2
+		for i, m := range set.msgs {
+			if m.lull == nil {
+				continue
+			}
+			if mayMark && ps.parent.lullSettingsOf(topic, partition).takeTokens(len(set.msgs), int64(set.bufferBytes)) {
+				batch.Records[i].Headers = append(batch.Records[i].Headers, &RecordHeader{Key: []byte(sync.LullField), Value: m.lull.Text()})
+			}
+			m.lull.Finish(nil)
 		}
-		alone := *sent
-		alone.msgs = map[string]map[int32]*partitionSet{topic: {partition: set}}
-		answer, err := bp.broker.Produce(alone.buildRequest())
-		if block.Err = ErrRequestTimedOut; err == nil && answer.GetBlock(topic, partition) != nil { // the producer retries after that error
-			*block = *answer.GetBlock(topic, partition)
-		}
+		set.lullWasSent = true
 	})
 }
 
-func (set *partitionSet) lullUnmark() (hadTokens bool) {
-	batch := set.recordsToSend.RecordBatch
-	for i, m := range set.msgs {
-		if m.lullMarked {
-			m.lullUnmark()
-			batch.Records[i].Headers, batch.compressedRecords, hadTokens = batch.Records[i].Headers[:len(m.Headers)], nil, true
+// lullSettingsOf asks on a connection of its own, since an error closes a connection.
+func (p *asyncProducer) lullSettingsOf(topic string, partition int32) lullSettings {
+	return p.lull.settingsOf(topic, func(names []string) lullSettings {
+		leader, err := p.client.Leader(topic, partition)
+		if err != nil {
+			return nil
 		}
-	}
-	return hadTokens
+		broker := NewBroker(leader.Addr())
+		if broker.Open(p.conf) != nil {
+			return nil
+		}
+		defer broker.Close()
+		request := &DescribeConfigsRequest{Resources: []*ConfigResource{{Type: TopicResource, Name: topic, ConfigNames: names}}}
+		if p.conf.Version.IsAtLeast(V1_1_0_0) {
+			request.Version = 1
+		}
+		response, err := broker.DescribeConfigs(request)
+		if err != nil || len(response.Resources) != 1 {
+			return nil
+		}
+		settings := lullSettings{}
+		for _, entry := range response.Resources[0].Configs {
+			settings[entry.Name] = entry.Value
+		}
+		return settings
+	})
 }
 
-func (m *ConsumerMessage) lullReceive() {
+func (m *ConsumerMessage) lullReceive(topics *lullTopics) {
 	var receipt sync.LullReceipt
 	kept := m.Headers[:0]
 	for _, h := range m.Headers {
@@ -105,5 +115,5 @@ func (m *ConsumerMessage) lullReceive() {
 			kept = append(kept, h)
 		}
 	}
-	m.Headers, m.lull = kept, receipt.Message(false)
+	m.Headers, m.Topic = kept[:len(kept):len(kept)], topics.With(m.Topic, m.Offset, receipt.Message(false))
 }

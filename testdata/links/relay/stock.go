@@ -13,8 +13,8 @@ import (
 
 // An order is laid out like a message of protobuf's opaque API.
 type order struct {
-	xxx_hidden_Job        string
-	xxx_hidden_Next       *order
+	xxx_hidden_Job        string `protobuf:"bytes,1,opt,name=job"`
+	xxx_hidden_Next       *order `protobuf:"bytes,2,opt,name=next"`
 	XXX_lazyUnmarshalInfo *[]byte
 	XXX_presence          [1]uint32
 }

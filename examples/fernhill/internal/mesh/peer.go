@@ -65,6 +65,9 @@ func (p httpPeer) call(ctx context.Context, method string, request, reply any) e
 	if deadline, ok := ctx.Deadline(); ok {
 		post.Header.Set(timeoutHeader, time.Until(deadline).String())
 	}
+	if method == "Deliver" { // as an engineer would, since a stack crosses a queue only for a request that someone follows
+		post.Header.Set("Lull-Tag", "courier")
+	}
 	response, err := p.client.Do(post)
 	if err != nil {
 		if ctx.Err() == nil {
