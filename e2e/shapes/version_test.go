@@ -45,8 +45,9 @@ func TestHooksThatDoNotFitAreNoticed(t *testing.T) {
 
 func TestOlderBuildStopsAndIsToldToBeRebuilt(t *testing.T) {
 	program, older := rig.Must(os.ReadFile(debugBuild().woven)), filepath.Join(t.TempDir(), "older")
+	const lastWithOtherLayout = 8
 	versioned := func(version byte) []byte { return append([]byte(abi.LullMagic), version, 0, 0, 0, 0, 0, 0, 0) }
-	rig.Check(t, os.WriteFile(older, bytes.Replace(program, versioned(abi.LullVersion), versioned(abi.LullVersion-1), 1), 0o700))
+	rig.Check(t, os.WriteFile(older, bytes.Replace(program, versioned(abi.LullVersion), versioned(lastWithOtherLayout), 1), 0o700))
 	f := build{woven: older}.start(t, "m1")
 	f.breakAtLeaf(false)
 	f.send(requestRoute{{"direct", "grpc", "m1"}})
