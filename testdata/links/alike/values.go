@@ -69,6 +69,5 @@ func callWithChangingContext(context.Context) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	torn := &session{new(session)}
 	(*[2]unsafe.Pointer)(unsafe.Pointer(&torn.Context))[1] = unsafe.Pointer(&[2]int{7, 8}) // the old parent's value, beside the new one's type
-	response := must(http.DefaultClient.Do(must(http.NewRequestWithContext(torn, http.MethodGet, server.URL, nil))))
-	fmt.Println(response.Status, response.Body.Close())
+	fmt.Println(do(must(http.NewRequestWithContext(torn, http.MethodGet, server.URL, nil))))
 }
