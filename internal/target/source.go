@@ -14,6 +14,7 @@ import (
 	"golang.org/x/mod/module"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
 )
 
 // MaxSource is the most bytes in a source file.
@@ -33,13 +34,14 @@ type SourceQuery struct {
 
 // Surroundings are where a process's source may be.
 type Surroundings struct {
-	root string    // the way to its files, or "" if they are the host's
+	root string    // the way to its files
 	near [2]string // its folder and its binary
+	user *proc.User
 }
 
 func surroundingsOf(pid int) Surroundings {
 	process := fmt.Sprintf("/proc/%d/", pid)
-	s := Surroundings{root: process + "root"}
+	s := Surroundings{root: process + "root", user: userOf(pid)}
 	for i, link := range []string{"cwd", "exe"} {
 		s.near[i], _ = os.Readlink(process + link)
 	}
@@ -54,21 +56,38 @@ func LastingSurroundings(pid int) *Surroundings {
 	if errIts != nil || errOurs != nil || !os.SameFile(its, ours) {
 		return nil
 	}
-	return &Surroundings{near: s.near}
+	return &Surroundings{root: "/", near: s.near, user: s.user}
 }
+
+// A place is a path under the root folder of a process, or of the agent.
+type place struct{ root, path string }
+
+// A hostFile is what an agent has found at a place.
+type hostFile struct {
+	text, realPath string
+	userMayRead    bool // the user of the process could have read it too
+}
+
+func (f hostFile) isCode() bool { return path.Ext(f.realPath) == ".go" || path.Ext(f.realPath) == ".s" }
 
 // places lists where a file may be: where it was built, in a checkout around
 // a process or its binary, or in this host's Go installation.
-func (q SourceQuery) places(s Surroundings) (places []string) {
+func (q SourceQuery) places(s Surroundings) (places []place) {
 	if path.IsAbs(q.File) {
-		places = append(places, s.root+q.File, q.File)
+		places = append(places, place{s.root, q.File}, place{"/", q.File})
 	} else if q.GoVersion != "" {
-		places = LibraryPlaces(q.File, q.GoVersion)
+		for _, file := range LibraryPlaces(q.File, q.GoVersion) {
+			places = append(places, place{"/", file})
+		}
+	}
+	readModule := func(name string) (string, bool) {
+		file, ok := s.read(place{"/", name})
+		return file.text, ok && (file.userMayRead || path.Base(file.realPath) == "go.mod")
 	}
 	for _, near := range s.near {
 		if q.Module != "" {
-			if root, module := FindModule(near); module == q.Module {
-				places = append(places, path.Join(root, q.InModule))
+			if root, module := findModule(near, readModule); module == q.Module {
+				places = append(places, place{"/", path.Join(root, q.InModule)})
 			}
 		}
 	}
@@ -78,23 +97,36 @@ func (q SourceQuery) places(s Surroundings) (places []string) {
 // Find returns the text of the file, if this host has it near a process.
 func (q SourceQuery) Find(pid int) (string, error) { return q.FindIn(surroundingsOf(pid)) }
 
-// FindIn is Find for a process that may have ended. A build can name any file of
-// the host, so one that is neither Go nor assembly is read only if the build has its sum.
+// FindIn is Find for a process that may have ended. A build or a link can name any file of the host. So a file that
+// is neither Go nor assembly, or that the process's user may not read, is given only if its sum shows that it was built from.
 func (q SourceQuery) FindIn(s Surroundings) (string, error) {
-	places := q.places(s)
-	if text, ok := FirstText(places, func(text string) bool { return api.SourceSum(text) == q.Sum }); ok {
-		return text, nil
+	var unproven []string
+	for _, at := range q.places(s) {
+		switch file, ok := s.read(at); {
+		case !ok:
+		case api.SourceSum(file.text) == q.Sum && (file.userMayRead || file.isCode()):
+			return file.text, nil
+		case file.userMayRead && file.isCode():
+			unproven = append(unproven, file.text)
+		}
 	}
-	if text, ok := FirstText(places, func(string) bool { return path.Ext(q.File) == ".go" || path.Ext(q.File) == ".s" }); ok {
-		return text, nil
+	if len(unproven) > 0 {
+		return unproven[0], nil
 	}
-	return "", fmt.Errorf("the source of %s is not on the process's host, or is over %d MiB", q.File, MaxSource>>20)
+	return "", fmt.Errorf("the source of %s is not on the process's host, or is over %d MiB, or the process's user may not read it", q.File, MaxSource>>20)
 }
 
 // FindModule looks for a go.mod in a folder and those above it.
 func FindModule(folder string) (root, module string) {
+	return findModule(folder, func(name string) (string, bool) {
+		text, err := readText(name)
+		return text, err == nil
+	})
+}
+
+func findModule(folder string, read func(name string) (string, bool)) (root, module string) {
 	for ; folder != path.Dir(folder); folder = path.Dir(folder) {
-		if text, err := readText(path.Join(folder, "go.mod")); err == nil {
+		if text, ok := read(path.Join(folder, "go.mod")); ok {
 			return folder, modfile.ModulePath([]byte(text))
 		}
 	}

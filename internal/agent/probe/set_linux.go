@@ -64,6 +64,9 @@ func (s *Set) forEach(service proc.ID, probes []string, serve func(context.Conte
 		var spec Spec
 		if spec, err = Parse(probes[i]); err == nil {
 			spec.Memo = filepath.Join(s.dir, "probe-"+url.PathEscape(spec.Listen))
+			err = permit(service, spec)
+		}
+		if err == nil {
 			err = serve(ctx, spec)
 		}
 	}

@@ -15,3 +15,9 @@ type ID struct {
 	Pid   int    `json:"pid"`
 	Start uint64 `json:"start"` // clock ticks from boot to the fork
 }
+
+// A User is whoever a process runs as.
+type User struct {
+	UID    uint32
+	Groups []uint32
+}
