@@ -235,6 +235,8 @@ const LeftOwnCode = "none of the program's own code is left on this goroutine's 
 // StepRequest steps the current hit's request.
 type StepRequest struct {
 	Kind StepKind `json:"kind"`
+	// Stop is the FleetState.Stop to step from. The step is refused at any other. Zero is the present one.
+	Stop uint64 `json:"stop,omitempty"`
 	// Group is where StepUntil ends, and StepRemote if it is not empty.
 	Group string `json:"group,omitempty"`
 	// These are for StepUntil, as in a BreakpointSpec.

@@ -152,6 +152,8 @@ type Detail struct {
 // StackRequest names a stack: a hit's, a goroutine's, or by default the current hit's.
 type StackRequest struct {
 	Hit string `json:"hit,omitempty"`
+	// Stop, with no Hit, is the FleetState.Stop that the user was shown. The call is refused at any other. Zero is the present one.
+	Stop uint64 `json:"stop,omitempty"`
 	// Wait waits for a hit to be shown. Its stack may come before hosts that are not in it have stopped.
 	Wait bool `json:"wait,omitempty"`
 	// Process and Goroutine start the stack at any goroutine of the paused fleet, or of the hit's snapshot.
@@ -193,6 +195,8 @@ type Call struct {
 
 // A Scope picks a frame by its index in a stack, gaps included.
 type Scope struct {
+	// Stop is as in a StackRequest.
+	Stop      uint64 `json:"stop,omitempty"`
 	Hit       string `json:"hit,omitempty"`
 	Process   string `json:"process,omitempty"` // with no Goroutine: only that process's globals
 	Goroutine int64  `json:"goroutine,omitempty"`

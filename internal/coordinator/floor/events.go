@@ -61,7 +61,8 @@ type (
 	// Change asks whether a user may change variables, perhaps in a named hit.
 	Change struct {
 		api.User
-		Hit string
+		Hit  string
+		Stop uint64 // the one that is meant, or zero
 	}
 	// Changed says that a variable may have been.
 	Changed struct{}
@@ -69,6 +70,7 @@ type (
 	BeginStep struct {
 		Holder
 		Admin  bool
+		Stop   uint64 // the one that is meant, or zero
 		Course hostapi.Course
 	}
 	// Keep begins a job that keeps a stop. The user's hold stays.

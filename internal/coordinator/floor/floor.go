@@ -122,6 +122,13 @@ func (f *Floor) Standstill() uint64 {
 	return f.machine.Standstill()
 }
 
+// CheckStop is the machine's.
+func (f *Floor) CheckStop(shown uint64) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.CheckStop(shown)
+}
+
 // Queues is the machine's.
 func (f *Floor) Queues(breakpoint int) bool {
 	f.mu.Lock()

@@ -87,6 +87,17 @@ func (m *Machine) isHeld() bool {
 	return m.stopped && len(m.holds) > 0 && (m.step != nil || !m.recordRunsAlone())
 }
 
+// ErrOtherStop refuses a command that was meant for a stop which has ended.
+var ErrOtherStop = rpc.Errorf(rpc.Conflict, "what you were last shown has ended, and the fleet is at another stop; look at that one first")
+
+// CheckStop fails if the fleet is at another stop than the one that a user was shown. Zero fits any.
+func (m *Machine) CheckStop(shown uint64) error {
+	if shown != 0 && shown != m.stop && len(m.holds) > 0 {
+		return ErrOtherStop
+	}
+	return nil
+}
+
 // Standstill returns a number that stays the same for as long as no process may run. It is zero while one may.
 func (m *Machine) Standstill() uint64 {
 	if m.pause == 0 || m.step != nil || m.recordRunsAlone() {
@@ -418,6 +429,8 @@ func (m *Machine) mayChange(e Change) bool {
 	switch {
 	case !m.isHeld() || m.step != nil:
 		m.emit(Refused{rpc.Errorf(rpc.Conflict, "the fleet is running, or a step is under way; wait for it to stop")})
+	case m.CheckStop(e.Stop) != nil:
+		m.emit(Refused{ErrOtherStop})
 	case e.Role.Includes(api.RoleAdmin):
 		return true
 	case m.holds[0].User != e.Name:

@@ -91,6 +91,8 @@ func (m *Machine) beginStep(e BeginStep) {
 		conflict("a step is under way; wait for it, or end it with `lull pause`")
 	case !m.isHeld():
 		conflict("the fleet is running; wait for a hit with `lull wait`, then step")
+	case m.CheckStop(e.Stop) != nil:
+		m.emit(Refused{ErrOtherStop})
 	case m.current == nil:
 		conflict("the fleet was paused by hand, so there is no request to step; set a breakpoint and continue")
 	case len(m.holds) > 1 || m.current.Owner != e.User && !e.Admin:

@@ -103,7 +103,7 @@ func (s *stage) do(command string) {
 	case "continue":
 		s.send(Continue{user, api.ContinueRequest{Stop: cmp.Or(number, s.stop), Force: slices.Contains(words, "--force")}})
 	case "set":
-		s.send(Change{user, words[2]})
+		s.send(Change{User: user, Hit: words[2]})
 	case "step":
 		s.send(BeginStep{Holder: who, Admin: user.Role == api.RoleAdmin})
 	case "run":

@@ -81,7 +81,17 @@ func (c *Service) GetStack(ctx context.Context, request api.StackRequest) (api.S
 
 // stack returns the stack that a request names. It may have more variables than
 // were asked for, and its frames must not be changed.
-func (c *Service) stack(ctx context.Context, request api.StackRequest) (r recording, err error) {
+func (c *Service) stack(ctx context.Context, request api.StackRequest) (recording, error) {
+	r, err := c.findStack(ctx, request)
+	if request.Hit == "" { // afterwards, since the stop may change while the stack is read
+		if err := c.Floor.CheckStop(request.Stop); err != nil {
+			return recording{}, err
+		}
+	}
+	return r, err
+}
+
+func (c *Service) findStack(ctx context.Context, request api.StackRequest) (r recording, err error) {
 	if request.Process != "" {
 		return c.goroutineStack(ctx, request)
 	}

@@ -1,6 +1,7 @@
 package stacks
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -17,9 +18,12 @@ import (
 func (c *Service) frameIn(ctx context.Context, scope api.Scope) (frame api.Frame, stack recording, err error) {
 	if scope.Process != "" && scope.Goroutine == 0 {
 		process, stack, err := c.processIn(ctx, scope.Hit, scope.Process)
+		if err == nil && scope.Hit == "" {
+			err = c.Floor.CheckStop(scope.Stop)
+		}
 		return api.Frame{Place: api.Place{Incarnation: process.Incarnation}}, stack, err
 	}
-	stack, err = c.stack(ctx, api.StackRequest{Hit: scope.Hit, Process: scope.Process, Goroutine: scope.Goroutine})
+	stack, err = c.stack(ctx, api.StackRequest{Hit: scope.Hit, Stop: scope.Stop, Process: scope.Process, Goroutine: scope.Goroutine})
 	if err != nil {
 		return frame, stack, err
 	}
@@ -65,6 +69,7 @@ func (c *Service) Eval(ctx context.Context, request api.EvalRequest) (api.Variab
 }
 
 func (c *Service) Set(ctx context.Context, request api.SetRequest) (api.Variable, error) {
+	request.Stop = cmp.Or(request.Stop, c.Floor.State().Stop) // so that a frame of one stop is never written in the next
 	frame, stack, err := c.frameIn(ctx, request.Scope)
 	if err != nil {
 		return api.Variable{}, err
@@ -76,7 +81,7 @@ func (c *Service) Set(ctx context.Context, request api.SetRequest) (api.Variable
 		return api.Variable{}, rpc.Errorf(rpc.Conflict, "that hit is a recording; its request has moved on, so nothing in it can be set")
 	}
 	who := access.CallerOf(ctx)
-	change := floor.Change{User: who.User, Hit: request.Hit}
+	change := floor.Change{User: who.User, Hit: request.Hit, Stop: request.Stop}
 	if _, err := c.Floor.Ask(change, nil); err != nil {
 		return api.Variable{}, err
 	}

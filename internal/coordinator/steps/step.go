@@ -57,7 +57,7 @@ func (c *Service) Step(ctx context.Context, request api.StepRequest) (api.FleetS
 		return api.FleetState{}, err
 	}
 	who := access.CallerOf(ctx)
-	begin := floor.BeginStep{Holder: who.Holder(), Admin: who.Role.Includes(api.RoleAdmin), Course: course}
+	begin := floor.BeginStep{Holder: who.Holder(), Admin: who.Role.Includes(api.RoleAdmin), Stop: request.Stop, Course: course}
 	begun, err := c.Floor.Ask(begin, func() error { return c.Tickets.CheckRevoked(ctx) })
 	if err != nil {
 		return api.FleetState{}, err

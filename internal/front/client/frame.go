@@ -11,7 +11,7 @@ import (
 
 // StackOf names the stack that a scope lies in.
 func StackOf(scope api.Scope) api.StackRequest {
-	return api.StackRequest{Hit: scope.Hit, Process: scope.Process, Goroutine: scope.Goroutine}
+	return api.StackRequest{Hit: scope.Hit, Stop: scope.Stop, Process: scope.Process, Goroutine: scope.Goroutine}
 }
 
 // Frame returns a scope's frame. A gap is an error.

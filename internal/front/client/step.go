@@ -15,7 +15,7 @@ func Step(ctx context.Context, c *rpc.Client, request api.StepRequest, count int
 			return err
 		}
 		arrive(state)
-		if state.Hit == nil {
+		if request.Stop = state.Stop; state.Hit == nil {
 			break
 		}
 	}

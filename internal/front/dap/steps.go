@@ -52,6 +52,7 @@ func (a *adapter) beginSteps(ctx context.Context, request api.StepRequest, count
 		a.stopAgain(ctx)
 		return errors.New("the fleet was paused by hand, so there is no request to step; set a breakpoint and continue")
 	}
+	request.Stop = a.stop.state.Stop
 	ctx, cancel := context.WithCancel(ctx)
 	result, c := make(chan error, 1), a.session.Client
 	a.stop, a.stepping = nil, &stepping{result, cancel}

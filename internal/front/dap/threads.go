@@ -160,11 +160,11 @@ func (a *adapter) scopeOf(ctx context.Context, id int) (api.Scope, error) {
 	if a.stop.state.Hit == nil {
 		a.awaitThreads(ctx, nil)
 	} else if id == thread {
-		return api.Scope{Hit: a.stop.hitID()}, nil
+		return api.Scope{Stop: a.stop.state.Stop, Hit: a.stop.hitID()}, nil
 	}
 	for _, t := range a.stop.threads {
 		if t.thread == id {
-			return api.Scope{Hit: a.stop.hitID(), Process: t.Process, Goroutine: t.ID}, nil
+			return api.Scope{Stop: a.stop.state.Stop, Hit: a.stop.hitID(), Process: t.Process, Goroutine: t.ID}, nil
 		}
 	}
 	return api.Scope{}, fmt.Errorf("this stop has no goroutine for thread %d", id)

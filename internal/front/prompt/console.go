@@ -40,10 +40,10 @@ func IsCommand(word string) bool {
 // Run runs a line in a frame of the stop that the editor shows. It returns what that prints, and the frame that is then selected.
 func (c *Console) Run(ctx context.Context, line string, shown api.FleetState, scope api.Scope) (string, api.Scope, error) {
 	c.text.Reset()
-	if scope != c.prompt.scope || shown.Stop != c.prompt.shown.Stop {
+	hasMoved := scope != c.prompt.scope || shown.Stop != c.prompt.shown.Stop
+	if c.prompt.shown = shown; hasMoved {
 		c.prompt.choose(scope)
 	}
-	c.prompt.shown = shown
 	err := c.prompt.dispatch(ctx, strings.TrimSpace(line))
 	return strings.TrimSuffix(c.text.String(), "\n"), c.prompt.scope, err
 }

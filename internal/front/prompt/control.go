@@ -83,7 +83,7 @@ func (p *prompt) continueAndWait(ctx context.Context, _ string) error {
 }
 
 func (p *prompt) resumeOnly(ctx context.Context, _ string) error {
-	return show(ctx, p, api.Continue, api.ContinueRequest{}, func(state api.FleetState) { p.arrive(ctx, state) })
+	return show(ctx, p, api.Continue, api.ContinueRequest{Stop: p.shown.Stop}, func(state api.FleetState) { p.arrive(ctx, state) })
 }
 
 // wait returns when the fleet is stopped for the user. It outlasts a coordinator's restart.
@@ -213,7 +213,16 @@ func (p *prompt) takeSteps(ctx context.Context, request api.StepRequest, count i
 	if p.driver != nil {
 		return p.driver.Step(ctx, request, count)
 	}
-	return client.Step(ctx, p.rpc, request, count, func(state api.FleetState) { p.arrive(ctx, state) })
+	request.Stop = p.shown.Stop
+	failure := client.Step(ctx, p.rpc, request, count, func(state api.FleetState) { p.arrive(ctx, state) })
+	if failure != nil && !p.input.interactive() {
+		// A step that does not finish leaves a pause at no hit, of which its error tells the script.
+		if state, err := p.session.State(ctx); err == nil && state.Hit == nil {
+			p.shown = state
+			p.choose(api.Scope{})
+		}
+	}
+	return failure
 }
 
 func (p *prompt) hold(ctx context.Context, args string) error {

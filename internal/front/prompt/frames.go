@@ -13,7 +13,15 @@ import (
 	"lull.example/lull/internal/front/render"
 )
 
-func (p *prompt) choose(scope api.Scope) { p.scope, p.listed = scope, api.Frame{} }
+func (p *prompt) choose(scope api.Scope) { p.scope, p.listed = p.inShownStop(scope), api.Frame{} }
+
+// inShownStop ties a scope to the stop that the user last saw, since the fleet may move to another unseen.
+func (p *prompt) inShownStop(scope api.Scope) api.Scope {
+	if scope.Hit == "" && p.shown.State == api.Paused {
+		scope.Stop = p.shown.Stop
+	}
+	return scope
+}
 
 // selected returns the selected frame, unless it is a gap.
 func (p *prompt) selected(ctx context.Context) (api.Frame, error) {
@@ -22,6 +30,7 @@ func (p *prompt) selected(ctx context.Context) (api.Frame, error) {
 
 // visit selects a frame and shows it.
 func (p *prompt) visit(ctx context.Context, scope api.Scope) error {
+	scope = p.inShownStop(scope)
 	frame, err := client.Select(ctx, p.rpc, &scope)
 	if err != nil {
 		return err
@@ -82,6 +91,7 @@ func (p *prompt) frame(ctx context.Context, args string) (err error) {
 	if scope.Frame, err = number(word, scope.Frame); err != nil {
 		return err
 	}
+	scope.Opening = scope.Opening && word == ""
 	if line == "" {
 		return p.visit(ctx, scope)
 	}
@@ -109,6 +119,10 @@ func (p *prompt) move(ctx context.Context, args string, direction int) error {
 		return err
 	}
 	scope := p.scope
+	if scope.Opening {
+		scope.Frame, scope.Opening = stack.Opening, false
+	}
+	from := scope.Frame
 	for i := scope.Frame + direction; count > 0 && i >= 0 && i < len(stack.Frames); i += direction {
 		if f := stack.Frames[i]; f.Gap != "" {
 			p.out.Frame(i, f)
@@ -117,7 +131,7 @@ func (p *prompt) move(ctx context.Context, args string, direction int) error {
 			count--
 		}
 	}
-	if scope == p.scope && count > 0 {
+	if scope.Frame == from && count > 0 {
 		return errors.New("no frame of the services' own code lies that way; `stack -all` and `frame N` reach library frames")
 	}
 	return p.visit(ctx, scope)

@@ -36,7 +36,7 @@ func (p *prompt) snapshot(ctx context.Context, args string) error {
 
 // keep resumes, and goes on reading the stop.
 func (p *prompt) keep(ctx context.Context, _ string) error {
-	return show(ctx, p, api.Continue, api.ContinueRequest{Keep: true}, func(state api.FleetState) {
+	return show(ctx, p, api.Continue, api.ContinueRequest{Stop: p.shown.Stop, Keep: true}, func(state api.FleetState) {
 		scope := p.scope
 		p.arrive(ctx, state)
 		p.out.Linef("The stop is kept as hit %s.", state.Kept.ID)

@@ -58,7 +58,11 @@ func (p *prompt) set(ctx context.Context, args string) error {
 	if !ok {
 		return errUsage
 	}
-	return show(ctx, p, api.Set, api.SetRequest{Scope: p.scope, Target: target, Value: value}, func(v api.Variable) { p.out.Linef("%s = %s", target, v.Value) })
+	scope := p.scope
+	if scope.Hit == "" { // even if the user last saw the fleet running
+		scope.Stop = p.shown.Stop
+	}
+	return show(ctx, p, api.Set, api.SetRequest{Scope: scope, Target: target, Value: value}, func(v api.Variable) { p.out.Linef("%s = %s", target, v.Value) })
 }
 
 func (p *prompt) each(ctx context.Context, args string) error {
