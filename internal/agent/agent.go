@@ -216,10 +216,12 @@ func (a *agent) openPasses() error {
 		Fleet:   func() string { return a.orders.Get().Fleet },
 		Backlog: func(now losses.Backlog) { a.losses.NoteBacklog(losses.Unread, now) },
 		Report:  a.hits.report, Undecided: a.hits.undecided, Dropped: a.hits.dropped,
+		Last: a.losses.LastBacklog(losses.Unread), Tested: func(breakpoint int) { a.counts.Recheck(breakpoint) },
 	})
 	a.counts = counts.New(counts.Config{
 		Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,
 		Unread: a.hits.unread.HasUncounted, Parked: a.parked.HasAt, Now: a.page.Real, Losses: a.losses, Busy: a.governor.Busy,
+		Untested: a.hits.unread.Untested, FleetTime: a.fleetNow,
 	})
 	return err
 }

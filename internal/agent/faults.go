@@ -16,7 +16,7 @@ func (a *hitService) countFaults(m *members.Member, exited bool) (conditional bo
 	now := a.page.Real()
 	due := exited || now-m.Ring.FaultsSeen >= int64(faultScan/2)
 	for id, intent := range a.orders.Get().Intents.ByID {
-		if !a.orders.HasHadCondition(id) && !intent.Selects() || intent.Disabled || m.Traps == nil || !intent.Covers(m.Group) {
+		if !a.orders.HasHadCondition(id) && !intent.Selects() || m.Traps == nil || !intent.Covers(m.Group) {
 			continue
 		}
 		if conditional = true; due {

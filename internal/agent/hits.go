@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/agent/unread"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 )
 
@@ -115,6 +116,12 @@ func (a *hitService) flushHits(ctx context.Context, match func(breakpoint int) b
 	if !a.outbox.SendsOnlyOthers(match) {
 		a.uplink.AwaitReported(ctx, 0, a.outbox.Newest())
 	}
+}
+
+// waiting answers hostapi.AskWaiting.
+func (a *hitService) waiting(_ context.Context, breakpoint int) (hostapi.Waiting, error) {
+	a.scanRings()
+	return a.counts.Waiting(breakpoint), nil
 }
 
 func (a *hitService) isArmed(breakpoint int) bool {

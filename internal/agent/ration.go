@@ -14,17 +14,23 @@ const (
 	rationPeriod = 500 * time.Millisecond
 	// rationStep is that while some breakpoint has no pace, and others have. Until it gets one, it is read as if it were alone.
 	rationStep = rationPeriod / 5
+	// staleRations is how many calls must fail in a row before the paces count as stale.
+	staleRations = 4
 )
 
 // keepToRation tells the coordinator how many hits come, and takes the host's part of the fleet's budget for reading, until ctx ends.
 func (a *host) keepToRation(ctx context.Context) error {
+	failures := 0
 	for a.governor.AwaitDemand(ctx) {
 		calling, cancel := context.WithTimeout(ctx, 4*rationPeriod)
 		paces, err := uplink.Call(calling, &a.uplink, hostapi.Ration, a.governor.TakeDemands())
 		cancel()
-		if err == nil { // or else the last paces stand
+		if err == nil {
+			failures = 0
 			a.governor.Ration(paces)
 			a.outbox.Ration(paces)
+		} else if failures++; failures >= staleRations {
+			a.governor.MissRation()
 		}
 		for range rationPeriod / rationStep {
 			notify.Sleep(ctx, rationStep)

@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"lull.example/lull/internal/agent/losses"
@@ -70,6 +72,8 @@ func (a *hitService) retainAgain(t *parked.Thread) bool {
 	p := &place{Thread: t, id: id}
 	if a.unread.Has(id) {
 		p.queue, p.waits = losses.Unread, func() bool { return a.unread.Has(id) }
+	} else if a.outbox.Waits(id) {
+		p.queue, p.waits = losses.Uncounted, func() bool { return a.outbox.Waits(id) }
 	} else {
 		kind, write := a.outbox.WriteOf(id)
 		if !hitlog.OnlyHostStores(kind) {
@@ -90,9 +94,25 @@ func (a *hitService) markSettled(id string) {
 	}
 }
 
+// numberInRing returns a way to count a retained pass such that its ring keeps its number, or nil if it has left its ring.
+func (a *hitService) numberInRing(id string) func(*trap.Counter) uint64 {
+	a.retained.mu.Lock()
+	defer a.retained.mu.Unlock()
+	p := a.retained.byID[id]
+	if p == nil {
+		return nil
+	}
+	return func(c *trap.Counter) uint64 { return p.Member.Traps.Count(p.Hit, c) }
+}
+
 // listRead moves passes from the reader's queue to the outbox. One that now waits for its number leaves its ring,
 // or the next agent would count it again. If the disk is lost before it has a number, it is listed in a run.
 func (a *hitService) listRead(ctx context.Context, records []hostapi.HitRecord, remove func(*store.Tx)) error {
+	for i := range records {
+		if r := &records[i]; r.AwaitsVerdict() && r.Waits.Epoch == 0 {
+			a.counts.Place(r, a.numberInRing(r.ID))
+		}
+	}
 	if err := a.outbox.Move(ctx, records, remove); err != nil {
 		return err
 	}
@@ -146,17 +166,28 @@ func (a *hitService) freePlaces() {
 			exited++
 		}
 		giveUp := 0
-		switch open := m.Ring.Open(); {
+		switch {
 		case m.Exited.Load() && exited > mostExited:
 			giveUp = len(places)
-		case open >= mostUnacknowledged:
-			giveUp = open - mostUnacknowledged*3/4 // many at once, since each time costs a write
+		case m.Ring.Open() >= mostUnacknowledged:
+			giveUp = sortOutOldest(places, m.Traps.Head())
 		}
 		r.byMember[m] = a.free(places, giveUp)
 		if len(r.byMember[m]) == 0 {
 			delete(r.byMember, m)
 		}
 	}
+}
+
+// sortOutOldest puts first the places that are far behind a ring's head, and returns how many those are.
+// They come many at once, since each time costs a write. A pass that is not stored yet may hold the ring's tail, so the ring's length is no guide.
+func sortOutOldest(places []*place, head uint64) int {
+	if !slices.ContainsFunc(places, func(p *place) bool { return p.Seq+mostUnacknowledged <= head }) {
+		return 0
+	}
+	slices.SortFunc(places, func(a, b *place) int { return cmp.Compare(a.Seq, b.Seq) })
+	oldest, _ := slices.BinarySearchFunc(places, head+1-mostUnacknowledged*3/4, func(p *place, seq uint64) int { return cmp.Compare(p.Seq, seq) })
+	return oldest
 }
 
 // free settles the first of one ring's places, and goes on for as long as they are safe. It returns the rest. The caller has the lock.

@@ -120,9 +120,9 @@ func (b *Book) Note(host string, r Report) {
 func (b *Book) Close(epoch uint64) {
 	const namedHosts = 5
 	e := b.Hosts[epoch]
-	// A share with one verdict and no end decides nothing, so its passes make no difference.
-	if !e.Closed && e.Limit > e.Through && (e.Limit < forever || e.Share.Number != 0) {
+	if !e.Closed && !e.Ended && e.Limit > e.Through {
 		b.Unknown = min(forever, b.Unknown+e.Limit-e.Through)
+		b.UnknownOn = slices.DeleteFunc(b.UnknownOn, func(host string) bool { return host == e.Host })
 		b.UnknownOn = append(b.UnknownOn[max(0, len(b.UnknownOn)+1-namedHosts):], e.Host)
 	}
 	e.Closed, e.Limit = true, e.Through
@@ -171,6 +171,12 @@ func (b *Book) run() run {
 
 // needsRecords reports whether a lost pass in a run would leave the breakpoint short of hits.
 func (b *Book) needsRecords(r run) bool { return r.met && (r.free < forever || b.Test.times > 0) }
+
+// OrderMatters reports whether the order of the passes to come decides which are hits.
+func (b *Book) OrderMatters() bool {
+	r := b.run()
+	return r.free < forever || b.needsRecords(r)
+}
 
 func (b *Book) count(e *Entry, passes uint64, met bool) {
 	b.Total += passes
@@ -277,10 +283,15 @@ func (b *Book) Share(epoch uint64, sharers int, others uint64) (share Span, give
 type Past struct {
 	Through uint64 `json:"through"` // later passes were never counted
 	Met     []Span `json:"met,omitempty"`
+	// GoesOn says that the counter is open on another host, whose disk was copied. That may yet count the later passes.
+	GoesOn bool `json:"goes_on,omitempty"`
 }
 
 // Verdict is Account.Verdict for a counter that went with its host's boot.
 func (p Past) Verdict(test Test, pass uint64) (Verdict, uint64) {
+	if pass > p.Through && p.GoesOn {
+		return Undecided, 0
+	}
 	if pass > p.Through {
 		return Void, 0
 	}

@@ -65,7 +65,7 @@ func (f *fleet) judge(h *host) {
 		if epoch := h.counter.Epoch.Load(); p.epoch == epoch {
 			verdict, _ = h.Verdict(p.place)
 		} else if e := f.book.Hosts[p.epoch]; e != nil {
-			verdict, _ = Past{e.Through, e.Met}.Verdict(f.book.Test, p.place)
+			verdict, _ = Past{Through: e.Through, Met: e.Met}.Verdict(f.book.Test, p.place)
 		}
 		switch {
 		case f.listed[p.id]:

@@ -25,7 +25,7 @@ var (
 	Linger = rpc.NewMethod[api.None, api.None]("host/linger")
 	// AwaitCommit returns a lone coordinator's latest commit, once that is another than the given one.
 	AwaitCommit = rpc.NewMethod[Commit, Commit]("host/commit")
-	Leave       = rpc.NewMethod[api.None, api.None]("host/leave")
+	Leave       = rpc.NewMethod[LeaveRequest, api.None]("host/leave")
 	// Report returns once its hits are on the coordinator's disk, with the answer to
 	// them. That is nil if it had none, or if that disk has refused them.
 	Report = rpc.NewMethod[ReportRequest, *hitlog.Message]("host/report")
@@ -64,6 +64,12 @@ type JoinRequest struct {
 	Commit    Commit    `json:"commit,omitzero"` // the last from a coordinator with this key
 	Inventory Inventory `json:"inventory"`
 	Backups   []string  `json:"backups,omitempty"` // that the host keeps
+}
+
+// LeaveRequest takes a host off the roster.
+type LeaveRequest struct {
+	// HasUnsent says that it may take hits along, since some disk has refused them or time has run out.
+	HasUnsent bool `json:"has_unsent,omitempty"`
 }
 
 // A Site is where an agent runs. Two agents with one site are one host, whatever their disks hold.

@@ -12,6 +12,8 @@ var (
 	Count = rpc.NewMethod[CountRequest, CountReply]("host/count")
 	// PastCount closes a counter that its host has lost, and says what became of it. Of the Report, only Epoch is set.
 	PastCount = rpc.NewMethod[CountRequest, hitcount.Past]("host/past-count")
+	// AskWaiting is the coordinator's call. It asks which of a breakpoint's passes lack their numbers.
+	AskWaiting = rpc.NewMethod[int, Waiting]("agent/waiting-passes")
 	// AwaitRecall returns when the host must give back its share.
 	AwaitRecall = rpc.NewMethod[CountRequest, api.None]("host/await-recall")
 )
@@ -27,8 +29,28 @@ type CountRequest struct {
 	WantsShare bool            `json:"wants_share"`
 	// Passes are the first that wait, in the host's order.
 	Passes []WaitingPass `json:"passes,omitempty"`
+	// Unoffered describes the others.
+	Unoffered Unoffered `json:"unoffered,omitzero"`
 	// KnowsStall says that the last reply was Stalled, so this request waits for its answer.
 	KnowsStall bool `json:"knows_stall,omitempty"`
+}
+
+// Unoffered describes the passes that a host cannot offer yet, so that later ones on other hosts wait for them.
+type Unoffered struct {
+	// Since is a fleet time before which there are none. It is 0 if there are none at all.
+	Since int64 `json:"since,omitempty"`
+	// Untested is how many have no place in their counter yet, since they wait for a reader.
+	Untested uint64 `json:"untested,omitempty"`
+}
+
+// AnyTime is an Unoffered.Since for passes whose times are not known yet.
+const AnyTime = 1
+
+// Waiting answers AskWaiting. Its Epoch and Serial are as in a CountRequest.
+type Waiting struct {
+	Epoch  uint64 `json:"epoch"`
+	Serial int64  `json:"serial"`
+	Unoffered
 }
 
 // A WaitingPass is offered for a number. Its record's Waits has its place in its counter.

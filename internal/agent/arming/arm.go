@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -129,7 +130,8 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 	if canStop {
 		a.config.Host.AllowHolds()
 	}
-	for id, intent := range wanted {
+	for _, id := range slices.Sorted(maps.Keys(wanted)) { // so that only the newest are left out of a crowded line
+		intent := wanted[id]
 		s := members.Site{Goal: intent.Goal(), Edition: a.config.Orders.Edition(id, intent.Condition), Stops: intent.Stops()}
 		switch plan := plans[s.Goal]; {
 		case m.Local == nil:

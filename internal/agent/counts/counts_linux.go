@@ -58,6 +58,10 @@ type Config struct {
 	Uplink   *uplink.Link
 	// Unread reports whether some of a breakpoint's passes wait on the disk for a reader, before they can be offered.
 	Unread func(breakpoint int) bool
+	// Untested describes a breakpoint's passes that wait for a reader to say whether they count.
+	Untested func(breakpoint int) hostapi.Unoffered
+	// FleetTime is the clock of the hits' times.
+	FleetTime func() time.Time
 	// Parked reports whether a thread waits at a breakpoint. The next agent would ask for its verdict again.
 	Parked func(breakpoint int) bool
 	// Now is the host's real time, which outlives the agent.
@@ -89,19 +93,23 @@ type count struct {
 	account *hitcount.Account
 	table   *Table
 
-	wake      chan struct{}
-	cleared   atomic.Int64 // when, or 0 while the breakpoint stands
-	awaited   atomic.Int32 // threads that wait for a verdict
-	armed     atomic.Bool  // in some member, so that it is worth a share
-	settled   atomic.Bool  // it was cleared, and the coordinator knows its last state
-	stalled   atomic.Bool  // the fleet's count waits for another host
-	sawUnread time.Time    // when Config.Unread was last true; used by one session at a time
+	wake       chan struct{}
+	cleared    atomic.Int64 // when, or 0 while the breakpoint stands
+	awaited    atomic.Int32 // threads that wait for a verdict
+	armed      atomic.Bool  // in some member, so that it is worth a share
+	settled    atomic.Bool  // it was cleared, and the coordinator knows its last state
+	stalled    atomic.Bool  // the fleet's count waits for another host
+	holdsUp    atomic.Bool  // the coordinator may have been told of passes that are not offered
+	owesReport atomic.Bool  // and outside a report
+	sawUnread  time.Time    // when Config.Unread was last true; used by one session at a time
 
-	mu      sync.Mutex // nothing of the agent's is taken under it
-	places  recent[placing, uint64]
-	rulings recent[string, ruling]    // by id
-	offers  map[string]offer          // by id
-	pasts   map[uint64]*hitcount.Past // by epoch; nil until the coordinator has answered
+	mu         sync.Mutex // nothing of the agent's is taken under it
+	places     recent[placing, uint64]
+	placed     recent[uint64, placed]    // by place
+	rulings    recent[string, ruling]    // by id
+	offers     map[string]offer          // by id
+	pasts      map[uint64]*hitcount.Past // by epoch; nil until the coordinator has answered
+	askedPasts time.Time
 }
 
 // New returns a table with no counts. See Follow.
@@ -142,6 +150,13 @@ func (t *Table) get(spec Spec) (*count, error) {
 	t.counts[spec.Breakpoint] = c
 	t.changed.Broadcast()
 	return c, nil
+}
+
+// find returns nil if a breakpoint has no count.
+func (t *Table) find(breakpoint int) *count {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.counts[breakpoint]
 }
 
 func (t *Table) all() []*count {
@@ -265,6 +280,7 @@ var errStalled = errors.New("the count is stalled")
 func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error {
 	var recalled chan error // while a recall is awaited
 	var sent hitcount.Report
+	var told hostapi.Unoffered
 	// With --times alone, as every snapshot has, the coordinator gives no shares. So such a count is silent until its first pass,
 	// which spares a write for each host. An older one still reports, since a new coordinator waits to hear from every host.
 	asked := isNew && c.Times > 0 && c.HitCondition == everyPass
@@ -280,12 +296,16 @@ func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error
 		if cleared {
 			c.account.GiveBack()
 		}
+		isOwed := c.owesReport.Swap(false)
+		c.holdsUp.Store(true) // first, so that no Recheck is missed
+		untested := c.table.config.Untested(c.Breakpoint)
 		request := c.request()
 		r, first := request.Report, !asked && c.armed.Load()
 		request.WantsShare = !cleared && (first || r.Wanted > r.Decided)
 		passes, early := c.firstOffers(r)
-		request.Passes = passes
-		if r != sent || first && !cleared || len(request.Passes) > 0 {
+		request.Passes, request.Unoffered = passes, c.unoffered(untested, r, passes)
+		c.holdsUp.Store(request.Unoffered.Since != 0)
+		if r != sent || request.Unoffered != told || isOwed || first && !cleared || len(request.Passes) > 0 {
 			err := c.call(ctx, client, request)
 			if errors.Is(err, errStalled) {
 				continue
@@ -293,7 +313,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error
 			if err != nil {
 				return err
 			}
-			sent, asked = r, asked || first
+			sent, told, asked = r, request.Unoffered, asked || first
 			if r.Wanted > r.Decided && c.awaited.Load() == 0 && !pace.Allow() {
 				notify.Sleep(ctx, time.Second/answersPerSecond)
 			}

@@ -2,6 +2,7 @@ package counts
 
 import (
 	"context"
+	"time"
 
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hitcount"
@@ -24,7 +25,7 @@ func (c *count) pastOf(epoch uint64) *hitcount.Past {
 
 // askPasts fetches those that stored passes wait for.
 func (c *count) askPasts(ctx context.Context, client *rpc.Client) error {
-	for epoch := c.unknownPast(); epoch != 0; epoch = c.unknownPast() {
+	for _, epoch := range c.unsettledPasts() {
 		request := c.request()
 		request.Report = hitcount.Report{Epoch: epoch}
 		past, err := hostapi.PastCount.Call(ctx, client, request)
@@ -42,13 +43,25 @@ func (c *count) askPasts(ctx context.Context, client *rpc.Client) error {
 	return nil
 }
 
-func (c *count) unknownPast() (epoch uint64) {
+// unsettledPasts returns those that are unknown and, now and then, those that go on elsewhere.
+func (c *count) unsettledPasts() (epochs []uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	isDue := c.hasOthersPasses() && time.Since(c.askedPasts) >= reportPeriod && c.table.config.Outbox.HasUnjudged(c.Breakpoint)
 	for epoch, past := range c.pasts {
-		if past == nil {
-			return epoch
+		if past == nil || past.GoesOn && isDue {
+			epochs, c.askedPasts = append(epochs, epoch), time.Now()
 		}
 	}
-	return 0
+	return epochs
+}
+
+// hasOthersPasses reports whether the disk is a copy of another host's, with passes that wait there too. It needs the lock.
+func (c *count) hasOthersPasses() bool {
+	for _, past := range c.pasts {
+		if past != nil && past.GoesOn {
+			return true
+		}
+	}
+	return false
 }

@@ -139,6 +139,7 @@ func (c *count) decide(record *hostapi.HitRecord) pass.Answer {
 		c.place(record, nextPlace)
 		return c.decide(record)
 	case verdict == hitcount.Undecided, verdict == hitcount.Met && c.Times > 0:
+		c.notePlaced(record)
 		c.ask()
 		return pass.Unknown
 	case verdict == hitcount.Met:
@@ -161,9 +162,7 @@ func (c *count) offerUndecided(record hostapi.HitRecord, held bool) {
 
 // Awaits reports whether a pass with a place still lacks its verdict.
 func (t *Table) Awaits(breakpoint int, id string, place hitlog.Place) bool {
-	t.mu.Lock()
-	c := t.counts[breakpoint]
-	t.mu.Unlock()
+	c := t.find(breakpoint)
 	if c == nil || c.Key != place.Key {
 		return false
 	}
@@ -223,6 +222,9 @@ func (t *Table) moveJudged() (moved bool, _ error) {
 	for _, id := range breakpoints {
 		n, failure := t.config.Outbox.JudgeOldest(id, t.JudgeStored)
 		moved, err = moved || n > 0, cmp.Or(err, failure)
+		if n > 0 {
+			t.Recheck(id)
+		}
 	}
 	return moved, err
 }

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// gapTime is how long a pass waits for the host's earlier ones, whose captures may take longer. Those are then taken for lost.
+	// gapTime is how long a pass waits for the host's earlier ones, if the agent has not seen them. Those are then taken for lost.
 	gapTime = time.Second
-	// unreadGapTime is that while earlier passes wait on the disk for a reader.
+	// unreadGapTime is that while earlier passes wait for their callers, or for a reader.
 	unreadGapTime = 30 * time.Second
 	// keptRecent is far more passes than a ring or a write can repeat.
 	keptRecent = 1 << 14
@@ -43,11 +43,27 @@ func (c *count) withdraw(id string) {
 	delete(c.offers, id)
 }
 
+// offerOvertaken offers the pass at a place if later ones wait for it. It may lie so far behind them on the disk that nothing else would.
+func (c *count) offerOvertaken(place uint64) {
+	c.mu.Lock()
+	next, isSeen := c.placed.get(place)
+	_, isOffered := c.offers[next.id]
+	isOvertaken := isSeen && !isOffered && len(c.offers) > 0
+	c.mu.Unlock()
+	if !isOvertaken {
+		return
+	}
+	if record, isStored := c.table.config.Outbox.WaitingPass(c.Breakpoint, next.id); isStored && record.Waits.Pass == place {
+		c.offerUndecided(new(hitlog.Load).Add(record), false)
+	}
+}
+
 // firstOffers returns the passes that go with a report, and whether some must wait for earlier ones.
 func (c *count) firstOffers(r hitcount.Report) (passes []hostapi.WaitingPass, early bool) {
 	if c.table.frozen.Load() {
 		return nil, false
 	}
+	c.offerOvertaken(r.Limit + 1)
 	if c.table.config.Unread(c.Breakpoint) {
 		c.sawUnread = time.Now()
 	}
@@ -64,6 +80,9 @@ func (c *count) firstOffers(r hitcount.Report) (passes []hostapi.WaitingPass, ea
 	load, last := new(hitlog.Load), r.Limit
 	for _, o := range slices.SortedFunc(maps.Values(c.offers), func(a, b offer) int { return cmp.Compare(a.Record.Waits.Pass, b.Record.Waits.Pass) }) {
 		if place := o.Record.Waits.Pass; !o.Met {
+			if _, isComing := c.placed.get(last + 1); isComing && place > last+1 {
+				timeout = unreadGapTime
+			}
 			if early = place > last+1 && time.Since(o.since) < timeout; early || place > r.Wanted {
 				break
 			}

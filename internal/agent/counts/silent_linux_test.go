@@ -17,6 +17,7 @@ import (
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 )
 
@@ -37,6 +38,7 @@ func TestOnlyACountWithNothingToSayIsSilent(t *testing.T) {
 			table := New(Config{
 				Counters: must.Get(trap.OpenCounters(filepath.Join(t.TempDir(), "counts"))), Outbox: must.Get(outbox.Open(db, new(losses.Table))),
 				Now: func() int64 { return 1 }, Unread: func(int) bool { return false },
+				Untested: func(int) (none hostapi.Unoffered) { return none },
 			})
 			c := must.Get(table.get(Spec{Breakpoint: 1, Key: 7, HitCondition: test.condition, Times: 1}))
 			c.arm()

@@ -80,6 +80,8 @@ type Governor struct {
 	quiet    time.Time        // when the host's allowance for quiet breakpoints is whole again
 	accounts map[Key]*account // of the breakpoints that have lately been passed
 	paces    hostapi.Paces
+
+	pacesAreStale bool // see MissRation
 }
 
 // A Key names a breakpoint as it is between two changes. Each starts afresh, since it may match quite other passes.

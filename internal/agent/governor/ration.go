@@ -70,10 +70,17 @@ func (g *Governor) Ration(paces hostapi.Paces) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.meter.Now()
-	g.paces = paces
+	g.paces, g.pacesAreStale = paces, false
 	for key, a := range g.accounts {
 		a.setPace(paces[key.Breakpoint], now)
 	}
+}
+
+// MissRation says that the coordinator has not given its paces for a while. The last ones stand, but not for breakpoints that have become quiet.
+func (g *Governor) MissRation() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.pacesAreStale = true
 }
 
 func (r *ration) setPace(pace time.Duration, now time.Time) {
@@ -97,7 +104,7 @@ func (g *Governor) takeTurn(breakpoint Key) (wait time.Duration) {
 	defer g.mu.Unlock()
 	now := g.meter.Now()
 	a := g.account(breakpoint, now)
-	if now.Before(a.nextRead) {
+	if now.Before(a.nextRead) && (!g.pacesAreStale || !g.isQuiet(a, now)) {
 		return min(a.nextRead.Sub(now), longestWait)
 	}
 	a.nextRead = now.Add(a.pace)

@@ -10,6 +10,8 @@ import (
 type Backlog struct {
 	Stored  uint64      `json:"stored"`            // how many have ever joined it
 	Waiting map[int]int `json:"waiting,omitempty"` // by breakpoint
+	// Oldest has, by breakpoint, what Stored was with the first that still waits. Only the reader's queue needs it.
+	Oldest map[int]uint64 `json:"oldest,omitempty"`
 }
 
 // The queues, by what their passes lack.
@@ -43,8 +45,15 @@ func (l *Table) NoteBacklog(queue string, now Backlog) {
 			}
 		}
 	}
-	l.counts.Backlogs[queue] = Backlog{now.Stored, maps.Clone(now.Waiting)}
+	l.counts.Backlogs[queue] = Backlog{now.Stored, maps.Clone(now.Waiting), maps.Clone(now.Oldest)}
 	l.saveSoon()
+}
+
+// LastBacklog returns what NoteBacklog was last told in this boot.
+func (l *Table) LastBacklog(queue string) Backlog {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.counts.Backlogs[queue]
 }
 
 // Waiting counts the passes in all queues, by breakpoint.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -40,7 +41,8 @@ type Outbox struct {
 	log           hitlog.Watched
 	unlistedSince *hitlog.Versions // what the coordinator had when the disk refused listDropped; only Offer uses it
 	losses        *losses.Table
-	noting        sync.Mutex // see noteBacklog
+	overdue       atomic.Int32 // writes; see unlessStalled
+	noting        sync.Mutex   // see noteBacklog
 	Changed       notify.Signal
 	PassesChanged notify.Signal // of those that await their verdicts
 
@@ -74,6 +76,7 @@ type Watcher interface {
 type queuedHit struct {
 	record hostapi.HitRecord
 	saved  func()
+	number uint64 // what added was with it
 }
 
 func Open(db *store.DB, lost *losses.Table) (o *Outbox, err error) {
@@ -114,7 +117,7 @@ func (o *Outbox) Cancel(breakpoint int) {
 func (o *Outbox) Add(record hostapi.HitRecord, saved func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if hit := (queuedHit{record, saved}); !o.keepApart(hit) {
+	if hit := (queuedHit{record: record, saved: saved}); !o.keepApart(hit) {
 		o.enqueue(hit, !o.mayGather(&record, time.Now()))
 	}
 }
@@ -125,6 +128,7 @@ func (o *Outbox) enqueue(hit queuedHit, isUrgent bool) {
 		hit.record = stripped(hit.record, "no disk had room for it, or kept up")
 	}
 	o.added, o.queued = o.added+1, o.queued+bytesOf(&hit.record)
+	hit.number = o.added
 	o.queue = append(o.queue, hit)
 	wasUrgent := o.urgent > o.written
 	if isUrgent || len(o.queue) >= gatherHits {
@@ -168,9 +172,9 @@ func (o *Outbox) Flush(ctx context.Context) error {
 	})
 }
 
-// Write saves queued hits until ctx ends. Those that this disk refuses are given
+// Write saves queued hits until ctx ends. Those that this disk refuses or stalls on are given
 // to spare, and if that fails too they wait, as they still do in their rings.
-// A pass then waits in the queue for its verdict: judge is as for JudgeOldest.
+// A pass then waits in the queue for its verdict, and hits overtake it: judge is as for JudgeOldest.
 func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool, spare func([]hostapi.HitRecord) error) error {
 	for pace := rate.NewLimiter(writesPerSecond, writeBurst); pace.Wait(ctx) == nil; {
 		if o.Changed.Until(ctx, o.hasQueued) != nil {
@@ -178,36 +182,50 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 		}
 		o.gather(ctx)
 		var waiting []queuedHit
-		o.locked(func() { waiting = firstWrite(o.queue) })
-		saved := len(waiting)
-		records := make([]hostapi.HitRecord, 0, len(waiting))
-		for _, hit := range waiting {
+		o.locked(func() { waiting = o.queue })
+		saved := firstWrite(waiting)
+		records := make([]hostapi.HitRecord, 0, len(saved))
+		for _, hit := range saved {
 			records = append(records, hit.record)
 		}
-		if o.save(records, func(*store.Tx) {}) != nil {
-			if records, saved = firstLoad(waiting, judge); saved == 0 {
+		if o.unlessStalled(func() error { return o.save(records, func(*store.Tx) {}) }) != nil {
+			var hits []hostapi.HitRecord
+			if hits, saved = firstLoad(waiting, judge); len(saved) == 0 {
 				notify.Sleep(ctx, time.Second/writesPerSecond)
 				continue
 			}
-			if len(records) > 0 && spare(records) != nil {
+			if len(hits) > 0 && spare(hits) != nil {
 				notify.Sleep(ctx, DiskPause)
 				continue
 			}
 		}
-		o.locked(func() {
-			o.queue, o.written = append([]queuedHit(nil), o.queue[saved:]...), o.written+uint64(saved)
-			o.version++
-			for i := range saved {
-				o.queued -= bytesOf(&waiting[i].record)
-			}
-		})
-		for _, hit := range waiting[:saved] {
-			hit.saved()
-			o.Cancel(hit.record.Breakpoint)
-		}
-		o.Changed.Broadcast()
+		o.dequeue(saved)
 	}
 	return nil
+}
+
+// dequeue ends the wait of some hits, which are in the queue's order.
+func (o *Outbox) dequeue(saved []queuedHit) {
+	o.locked(func() {
+		var left []queuedHit
+		next := saved
+		for _, hit := range o.queue {
+			if len(next) > 0 && next[0].number == hit.number {
+				next, o.queued = next[1:], o.queued-bytesOf(&hit.record)
+			} else {
+				left = append(left, hit)
+			}
+		}
+		if o.queue, o.written = left, o.added; len(left) > 0 {
+			o.written = left[0].number - 1
+		}
+		o.version++
+	})
+	for _, hit := range saved {
+		hit.saved()
+		o.Cancel(hit.record.Breakpoint)
+	}
+	o.Changed.Broadcast()
 }
 
 func (o *Outbox) hasQueued() (some bool) {
@@ -215,22 +233,21 @@ func (o *Outbox) hasQueued() (some bool) {
 	return some
 }
 
-// firstLoad returns the hits among the first of a queue, and how many it took. It stops at a pass that has no verdict yet.
-func firstLoad(queue []queuedHit, judge func(*hostapi.HitRecord) bool) (hits []hostapi.HitRecord, taken int) {
-	for load := new(hitlog.Load); taken < len(queue) && !load.IsFull(); taken++ {
-		record := queue[taken].record
-		if record.AwaitsVerdict() && !judge(&record) {
+// firstLoad takes the first passes of a queue that have verdicts, and returns the hits among them.
+func firstLoad(queue []queuedHit, judge func(*hostapi.HitRecord) bool) (hits []hostapi.HitRecord, taken []queuedHit) {
+	var load hitlog.Load
+	for _, queued := range queue {
+		record := queued.record
+		mayBeHit := !record.AwaitsVerdict() || judge(&record)
+		if mayBeHit && record.AwaitsVerdict() {
 			continue
 		}
-		if record.AwaitsVerdict() {
-			for _, later := range queue[taken+1:] { // so that they are offered together
-				if later.record.AwaitsVerdict() {
-					judge(&later.record)
-				}
-			}
+		if taken = append(taken, queued); mayBeHit {
+			hits = append(hits, load.Add(record))
+		}
+		if load.IsFull() {
 			break
 		}
-		hits = append(hits, load.Add(record))
 	}
 	return hits, taken
 }
@@ -332,6 +349,12 @@ func (o *Outbox) Undelivered() (hits int) {
 	return hits
 }
 
+// IsDelivered reports whether the coordinator is known to have every hit that has left its ring.
+func (o *Outbox) IsDelivered() (is bool) {
+	o.locked(func() { is = o.sentEarlier && len(o.expected) == 0 })
+	return is && o.Undelivered() == 0
+}
+
 // WriteOf returns the kind of a hit, and the write that first stored it. The kind is empty if the log lacks it.
 func (o *Outbox) WriteOf(id string) (kind api.HitKind, write hitlog.Stamp) {
 	_ = o.db.View(func(tx *store.Tx) { kind, write = hitlog.WriteOf(tx, id) }) // a damaged file restarts the agent
@@ -417,8 +440,13 @@ func (o *Outbox) Take(message *hitlog.Message) error {
 	if len(message.Parts) == 0 {
 		return nil
 	}
-	return o.update(func(tx *store.Tx) { o.log.Take(tx, "", *message) })
+	return o.unlessStalled(func() error { return o.update(func(tx *store.Tx) { o.log.Take(tx, "", *message) }) })
 }
 
 // Problem says what is wrong with the disk, if anything is.
-func (o *Outbox) Problem() string { return o.db.Problem() }
+func (o *Outbox) Problem() string {
+	if o.overdue.Load() > 0 {
+		return errStalled.Error()
+	}
+	return o.db.Problem()
+}

@@ -15,6 +15,31 @@ import (
 // withPasses has an entry at the id of each breakpoint whose passes wait.
 var withPasses = store.Log[bool]("with-waiting-passes")
 
+// passIndexes has each waiting pass's index among its breakpoint's, by id.
+var passIndexes = store.Table[uint64]("waiting-pass-indexes")
+
+func passWithID(tx *store.Tx, breakpoint int, id string) (hostapi.HitRecord, bool) {
+	return passesOf(breakpoint).Get(tx, passIndexes.At(tx, id))
+}
+
+// WaitingPass returns a pass that waits on the disk for its number.
+func (o *Outbox) WaitingPass(breakpoint int, id string) (pass hostapi.HitRecord, found bool) {
+	_ = o.db.View(func(tx *store.Tx) { pass, found = passWithID(tx, breakpoint, id) }) // a damaged file restarts the agent
+	return pass, found
+}
+
+// Waits reports whether WaitingPass would find a pass.
+func (o *Outbox) Waits(id string) bool {
+	index, _ := passIndexes.Load(o.db, id) // a damaged file restarts the agent
+	return index != 0
+}
+
+// HasUnjudged reports whether some pass of a breakpoint waits.
+func (o *Outbox) HasUnjudged(breakpoint int) (some bool) {
+	_ = o.db.View(func(tx *store.Tx) { some, _ = withPasses.Get(tx, uint64(breakpoint)) }) // a damaged file restarts the agent
+	return some
+}
+
 func passesOf(breakpoint int) store.Log[hostapi.HitRecord] {
 	return store.Log[hostapi.HitRecord]("waiting-passes-" + strconv.Itoa(breakpoint))
 }
@@ -26,12 +51,15 @@ func putPasses(tx *store.Tx, passes []hostapi.HitRecord) (refused []int) {
 	}
 	editRoom(tx, func(room *waitingRoom) {
 		for _, pass := range passes {
+			if stored, found := passWithID(tx, pass.Breakpoint, pass.ID); found && stored.Waits == pass.Waits { // by the last agent
+				continue
+			}
 			if room.Waiting[pass.Breakpoint] >= KeptHits.Hits {
 				refused = append(refused, pass.Breakpoint)
 				room.FullSince[pass.Breakpoint] = cmp.Or(room.FullSince[pass.Breakpoint], pass.Time.UnixNano())
 				continue
 			}
-			passesOf(pass.Breakpoint).Append(tx, room.enter(pass))
+			passIndexes.Put(tx, pass.ID, passesOf(pass.Breakpoint).Append(tx, room.enter(pass)))
 			withPasses.Put(tx, uint64(pass.Breakpoint), true)
 		}
 	})
@@ -43,6 +71,7 @@ func dropAllPasses(tx *store.Tx) {
 		passesOf(breakpoint).Drop(tx)
 	}
 	withPasses.Drop(tx)
+	passIndexes.Drop(tx)
 	editRoom(tx, func(room *waitingRoom) { room.Waiting, room.Bytes, room.FullSince = nil, nil, nil })
 }
 
@@ -96,6 +125,7 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 		editRoom(tx, func(room *waitingRoom) {
 			for _, i := range done {
 				log.Delete(tx, indexes[i])
+				passIndexes.Delete(tx, passes[i].ID)
 				room.leave(&passes[i])
 			}
 		})

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"errors"
 
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitlog"
@@ -22,12 +23,17 @@ func (o *Outbox) AddUntilRestart(ctx context.Context, runs []hostapi.HitRecord) 
 	if len(runs) == 0 {
 		return nil
 	}
-	return o.Move(ctx, runs, func(tx *store.Tx) {
+	withdrawLater := func(tx *store.Tx) {
 		for _, run := range runs {
 			run.Verdict = hitlog.Unmet
 			standIns.Put(tx, run.ID, run)
 		}
-	})
+	}
+	err := o.unlessStalled(func() error { return o.Move(ctx, runs, withdrawLater) })
+	if errors.Is(err, errStalled) {
+		return o.AddAndWait(ctx, runs...)
+	}
+	return err
 }
 
 // dropStandIns is for hits that are being stored. One that stays does no harm, as the better reading of a hit wins.

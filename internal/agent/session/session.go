@@ -226,7 +226,7 @@ func (s *Session) Leave(ctx context.Context) {
 		s.config.Uplink.AwaitReported(patient, s.config.Uplink.InventorySerial(), 0)
 		cancel()
 		s.config.Uplink.SetLeaving(true)
-		if _, err := uplink.Call(ctx, s.config.Uplink, hostapi.Leave, api.None{}); err == nil {
+		if _, err := uplink.Call(ctx, s.config.Uplink, hostapi.Leave, hostapi.LeaveRequest{HasUnsent: !s.config.Outbox.IsDelivered()}); err == nil {
 			// The next agent will be given another id, and would have to restart if it began with this one.
 			s.enrolment.edit(func(e *Enrolment) { e.ID = 0 })
 			return

@@ -13,7 +13,7 @@ const longestPatience = 128 * time.Second
 
 // A ticket stands for a copy on the disk.
 type ticket struct {
-	index             uint64
+	index, serial     uint64
 	breakpoint, bytes int
 }
 

@@ -35,6 +35,8 @@ type Copy struct {
 	Fleet  string            `json:"fleet"`
 	Record hostapi.HitRecord `json:"record"`
 	Pass   hostapi.Pass      `json:"pass"`
+	// Serial is how many copies had been stored with this one. It is 0 in those of older releases.
+	Serial uint64 `json:"serial,omitempty"`
 }
 
 func (c Copy) bytes() int { return len(c.Record.Stack) + len(c.Pass.Part.Image) }
@@ -58,6 +60,10 @@ type Config struct {
 	Dropped func(*hostapi.HitRecord, *pass.Pass)
 	// Backlog says what waits on the disk, at first and after each change.
 	Backlog func(losses.Backlog)
+	// Last is what the last agent of this boot said in that way. See wasCounted.
+	Last losses.Backlog
+	// Tested, if it is set, follows each pass that leaves those of Untested.
+	Tested func(breakpoint int)
 	// Retry is the time between attempts at the copies on the disk.
 	Retry time.Duration
 }
@@ -91,25 +97,35 @@ type Queue struct {
 
 	mu        sync.Mutex
 	waiting   []entry
-	ids       map[string]bool // of the copies on the disk
-	uncounted map[int]int     // copies on the disk that wait for their numbers too, by breakpoint
+	ids       map[string]bool          // of the copies on the disk
+	untested  map[int]map[string]int64 // times, by breakpoint and id
+	uncounted map[int]int              // copies on the disk that wait for their numbers too, by breakpoint
 }
 
 // Open returns a queue that goes on with the copies in a database.
 func Open(config Config) (*Queue, error) {
 	q := &Queue{config: config, failing: map[uint64]*pass.Pass{}, uncounted: map[int]int{}, ids: map[string]bool{}}
-	q.backlog.Waiting = map[int]int{}
+	q.backlog.Waiting, q.untested = map[int]int{}, map[int]map[string]int64{}
+	var readBefore []uint64
 	err := config.DB.View(func(tx *store.Tx) {
 		q.backlog.Stored = everStored.At(tx, "ever")
 		for index, c := range log.After(tx, 0) {
+			if wasCounted(c, config.Last) {
+				readBefore = append(readBefore, index)
+				continue
+			}
+			q.noteUntested(&c.Record)
 			q.account(c, +1)
-			q.lanes.add(ticket{index, c.Record.Breakpoint, c.bytes()})
+			q.lanes.add(ticket{index, c.Serial, c.Record.Breakpoint, c.bytes()})
 		}
 	})
-	if err == nil {
-		config.Backlog(q.backlog)
+	if err != nil {
+		return nil, err
 	}
-	return q, err
+	if q.tellBacklog(); q.backlog.Stored < config.Last.Stored || len(readBefore) > 0 {
+		q.catchUp(readBefore)
+	}
+	return q, nil
 }
 
 // account notes that a copy has reached the disk, or left it.
@@ -147,6 +163,7 @@ func (q *Queue) HasUncounted(breakpoint int) bool {
 
 // Add queues a copy.
 func (q *Queue) Add(c Copy, waiter Waiter) {
+	q.noteUntested(&c.Record)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.waiting = append(q.waiting, entry{Copy: c, waiter: waiter})
@@ -230,6 +247,7 @@ func (q *Queue) readFresh(ctx context.Context, arrived []entry) (left []entry) {
 				left = append(left, e)
 			} else {
 				e.waiter.Read(readings[i])
+				q.noteTested(&e.Record)
 			}
 		}
 		fresh = fresh[len(batch):]
@@ -307,8 +325,9 @@ func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
 		q.account(e.Copy, -1)
 		q.lanes.remove(lane, e.index)
 		delete(q.failing, e.index)
+		q.noteTested(&e.Record)
 	}
-	q.config.Backlog(q.backlog)
+	q.tellBacklog()
 	q.config.Listed()
 	for _, report := range reports {
 		report()
@@ -363,8 +382,9 @@ func (q *Queue) store(entries []entry) {
 	err := errors.New("too many wait for a reader")
 	if q.stored < maxBytes {
 		err = q.config.DB.Update(func(tx *store.Tx) {
-			for i, e := range entries {
-				entries[i].index = log.Append(tx, e.Copy)
+			for i := range entries {
+				entries[i].Serial = q.backlog.Stored + 1 + uint64(i)
+				entries[i].index = log.Append(tx, entries[i].Copy)
 			}
 			everStored.Put(tx, "ever", q.backlog.Stored+uint64(len(entries)))
 		})
@@ -373,9 +393,11 @@ func (q *Queue) store(entries []entry) {
 		if err == nil {
 			q.backlog.Stored++
 			q.account(e.Copy, +1)
-			q.lanes.add(ticket{e.index, e.Record.Breakpoint, e.bytes()})
+			q.lanes.add(ticket{e.index, e.Serial, e.Record.Breakpoint, e.bytes()})
 		}
-		e.waiter.Stored(err)
+		if e.waiter.Stored(err); err != nil {
+			q.noteTested(&e.Record)
+		}
 	}
-	q.config.Backlog(q.backlog)
+	q.tellBacklog()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
@@ -37,6 +38,19 @@ func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *h
 			}
 			return memories
 		},
+		AskWaiting: func(ctx context.Context, host string, breakpoint int) (word hostapi.Waiting, _ error) {
+			err := table.Until(ctx, func() bool {
+				links := table.Connected()
+				i := slices.IndexFunc(links, func(link *hosts.Link) bool { return link.Name == host })
+				if i < 0 {
+					return false
+				}
+				var err error
+				word, err = hostapi.AskWaiting.Call(ctx, links[i].Client, breakpoint)
+				return err == nil
+			})
+			return word, err
+		},
 		Sharers: func(breakpoint int) int {
 			intent, hosts := orders.Get().Intents.ByID[breakpoint], map[string]bool{}
 			for _, member := range table.Residents(func(p api.Process) bool { return intent.Covers(p.Group) }) {
@@ -53,15 +67,16 @@ func (c *Service) Count(ctx context.Context, request hostapi.CountRequest) (host
 	if err != nil {
 		return hostapi.CountReply{}, err
 	}
-	return c.Counts.Report(ctx, link.Name, request)
+	return c.Counts.Report(ctx, link.Name, request, time.Now().Add(-c.Clock.Status().Lag))
 }
 
 // PastCount answers hostapi.PastCount.
 func (c *Service) PastCount(ctx context.Context, request hostapi.CountRequest) (hitcount.Past, error) {
-	if _, err := c.Reach.Calling(ctx); err != nil {
+	link, err := c.Reach.Calling(ctx)
+	if err != nil {
 		return hitcount.Past{}, err
 	}
-	return c.Counts.Past(request)
+	return c.Counts.Past(link.Name, request)
 }
 
 // AwaitRecall answers hostapi.AwaitRecall.
@@ -72,7 +87,7 @@ func (c *Service) AwaitRecall(ctx context.Context, request hostapi.CountRequest)
 // describeCount adds a breakpoint's count, and returns warnings if that waits for a host that is away, or is not whole.
 func (c *Service) describeCount(breakpoint *api.Breakpoint) (warnings []string, _ error) {
 	status, err := c.Counts.Describe(breakpoint.ID)
-	breakpoint.Passes, warnings = status.Passes, slices.Clone(status.Notes)
+	breakpoint.Passes, warnings = max(status.Passes, breakpoint.Hits), slices.Clone(status.Notes)
 	away := status.Awaited
 	if !status.Stalled { // a host that is there may be about to answer
 		away = slices.DeleteFunc(c.Reach.HostsBehind(), func(host string) bool { return !slices.Contains(status.Awaited, host) })

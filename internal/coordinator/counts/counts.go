@@ -35,6 +35,8 @@ type Fleet struct {
 	Intent func(breakpoint int) (hostapi.Intent, bool)
 	// Sharers is how many hosts run a member of a breakpoint's group.
 	Sharers func(breakpoint int) int
+	// AskWaiting makes that call of a host, and waits for a session if there is none.
+	AskWaiting func(ctx context.Context, host string, breakpoint int) (hostapi.Waiting, error)
 	// IsAlone says that no other coordinator can take over, so a count goes on though the disk refuses it.
 	IsAlone func() bool
 }
@@ -61,12 +63,19 @@ type count struct {
 	saved   savedBook
 	unsaved map[string]promise // not nil while the disk lacks the last write
 	turns   turns
+	earlier earlier
 
 	mu      sync.Mutex // nothing is taken under it
 	test    hitcount.Test
 	calls   map[uint64]*call // by epoch
-	serials map[uint64]int64 // by epoch
+	serials map[reporter]int64
 	shown   shown
+}
+
+// A reporter is a counter on a host. A copy of that host's disk knows the epoch too.
+type reporter struct {
+	host  string
+	epoch uint64
 }
 
 // shown is a count as its last write left it.
@@ -90,11 +99,12 @@ type Status struct {
 // A call is a request that has yet to be answered. Only writes of its count change it, until done is closed.
 type call struct {
 	hostapi.CountRequest
-	host  string
-	noted bool
-	reply hostapi.CountReply
-	err   error
-	done  chan struct{}
+	host    string
+	arrived time.Time // in fleet time
+	noted   bool
+	reply   hostapi.CountReply
+	err     error
+	done    chan struct{}
 }
 
 // New takes up the counts in a database.
@@ -103,7 +113,7 @@ func New(db *store.DB, hits *hits.Store, fleet Fleet) *Counts {
 }
 
 func newCount(breakpoint int) *count {
-	return &count{breakpoint: breakpoint, calls: map[uint64]*call{}, serials: map[uint64]int64{}}
+	return &count{breakpoint: breakpoint, calls: map[uint64]*call{}, serials: map[reporter]int64{}}
 }
 
 func (n *count) locked(do func()) {
@@ -152,10 +162,10 @@ func (n *count) enter(mine *call, test hitcount.Test) (entered bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	epoch := mine.Report.Epoch
-	if mine.Serial <= n.serials[epoch] {
+	if mine.Serial <= n.serials[reporter{mine.host, epoch}] {
 		return false
 	}
-	n.test, n.serials[epoch] = test, mine.Serial
+	n.test, n.serials[reporter{mine.host, epoch}] = test, mine.Serial
 	n.endCall(n.calls[epoch], errOvertaken)
 	n.calls[epoch] = mine
 	return true
@@ -170,8 +180,8 @@ func (n *count) endCall(ending *call, err error) {
 	}
 }
 
-// Report answers hostapi.Count.
-func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountRequest) (hostapi.CountReply, error) {
+// Report answers hostapi.Count, at some fleet time.
+func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountRequest, now time.Time) (hostapi.CountReply, error) {
 	test, err := hitcount.Parse(request.HitCondition, request.Times)
 	if err != nil {
 		return hostapi.CountReply{}, rpc.Errorf(rpc.Invalid, "%v", err)
@@ -180,7 +190,7 @@ func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountR
 	if err != nil {
 		return hostapi.CountReply{}, err
 	}
-	mine := &call{CountRequest: request, host: host, done: make(chan struct{})}
+	mine := &call{CountRequest: request, host: host, arrived: now, done: make(chan struct{})}
 	if !n.enter(mine, test) {
 		return hostapi.CountReply{}, errOvertaken
 	}
@@ -215,20 +225,24 @@ func (n *count) isDue() (due bool) {
 }
 
 // Past answers hostapi.PastCount.
-func (c *Counts) Past(request hostapi.CountRequest) (past hitcount.Past, err error) {
+func (c *Counts) Past(host string, request hostapi.CountRequest) (past hitcount.Past, err error) {
 	n, err := c.get(request.Breakpoint)
 	if err != nil {
 		return past, err
 	}
 	epoch := request.Report.Epoch
 	n.locked(func() {
-		n.serials[epoch] = math.MaxInt64 // a call of the last boot may still come
-		n.endCall(n.calls[epoch], errOvertaken)
+		n.serials[reporter{host, epoch}] = math.MaxInt64 // a call of the last boot may still come
+		if last := n.calls[epoch]; last != nil && last.host == host {
+			n.endCall(last, errOvertaken)
+		}
 	})
 	err = c.writeWith(n, always, func(w *write) {
 		if e := w.entry(epoch); e != nil {
-			w.close(epoch)
-			past = hitcount.Past{Through: e.Through, Met: slices.Clone(e.Met)}
+			if e.Host == host {
+				w.close(epoch)
+			}
+			past = hitcount.Past{Through: e.Through, Met: slices.Clone(e.Met), GoesOn: !e.Closed}
 		}
 	})
 	return past, err

@@ -61,7 +61,7 @@ func passAt(second int, place uint64) hostapi.WaitingPass {
 func (f *fleet) report(host string, r hitcount.Report, passes ...hostapi.WaitingPass) hostapi.CountReply {
 	request := f.spec
 	request.Serial, request.Report, request.Passes, request.WantsShare = time.Now().UnixNano(), r, passes, len(passes) == 0
-	return must.Get(f.Report(f.t.Context(), host, request))
+	return must.Get(f.Report(f.t.Context(), host, request, time.Time{}))
 }
 
 func (f *fleet) listed() (hits []api.Hit) {

@@ -14,6 +14,8 @@ const (
 	turnTime = 10 * time.Second
 	// unreported stands for a backlog whose end the host's next report will give.
 	unreported = math.MaxUint64
+	// unknown stands for any number of passes.
+	unknown = 1 << 60
 )
 
 // Passes are numbered as they come, which is about when they happened. But while a count waits, for the coordinator or
@@ -90,7 +92,6 @@ func (t *turns) advance(book *hitcount.Book, hosts map[string]bool) {
 
 // waitingBesides counts the passes that other counters have waiting. It has no limit while some host has yet to say.
 func (t *turns) waitingBesides(book *hitcount.Book, epoch uint64) (passes uint64) {
-	const unknown = 1 << 60
 	if len(t.unheard) > 0 {
 		return unknown
 	}

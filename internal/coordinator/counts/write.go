@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"lull.example/lull/internal/base/store"
@@ -34,6 +35,8 @@ type write struct {
 	hasNumbered bool
 	// blockedBy says what some passes still wait for.
 	blockedBy block
+	awaited   []string // the hosts that have earlier passes
+	toAsk     []string // the hosts that may have
 }
 
 type block uint8
@@ -42,6 +45,7 @@ const (
 	nothing block = iota
 	aShare
 	aTurn
+	anEarlierPass
 )
 
 func (c *Counts) write(n *count, isNeeded func() bool) error {
@@ -78,6 +82,9 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 		hasRun = true
 		return w.hits
 	})
+	if len(w.toAsk) > 0 {
+		go c.ask(n, w.toAsk)
+	}
 	switch {
 	case err == nil:
 		n.noteSaved()
@@ -148,6 +155,7 @@ func (w *write) close(epoch uint64) {
 		hitlog.CloseCounter(w.tx, w.breakpoint, epoch, w.book.Total)
 	}
 	w.book.Close(epoch)
+	delete(w.earlier.byEpoch, epoch)
 }
 
 // keepPromises lists the hits that closed counters were promised, since their records may never come.
@@ -214,6 +222,7 @@ func (w *write) note(c *call) {
 		})
 	}
 	w.turns.note(c.host, c.Report, w.roster)
+	w.noteEarlier(c)
 	c.noted, c.reply.Rulings = true, map[string]hostapi.CountRuling{}
 	c.Passes = slices.DeleteFunc(c.Passes, func(p hostapi.WaitingPass) bool {
 		number, isHit := w.numberOf(p.Record.ID)
@@ -268,20 +277,42 @@ func (w *write) next(c *call) *hostapi.WaitingPass {
 func (w *write) skip() {
 	for _, c := range w.calls {
 		if epoch := c.Report.Epoch; c.Report.Wanted > w.book.Hosts[epoch].Through {
-			w.book.Skip(epoch, c.Report.Wanted, w.turns.waitingBesides(w.book, epoch))
+			w.book.Skip(epoch, c.Report.Wanted, w.waitingBesides(epoch))
 		}
 	}
 }
 
+// waitingBesides counts the passes that may wait on other hosts than a counter's.
+func (w *write) waitingBesides(epoch uint64) uint64 {
+	if w.earlier.isAsking {
+		return unknown
+	}
+	return w.turns.waitingBesides(w.book, epoch) + w.earlier.untestedBesides(epoch)
+}
+
+func byFirstPass(a, b *call) int { return a.Passes[0].Record.Time.Compare(b.Passes[0].Record.Time) }
+
 // numberInTurn numbers the offered passes by their times, until they run out or must wait.
 func (w *write) numberInTurn() {
 	offering := slices.DeleteFunc(slices.Clone(w.calls), func(c *call) bool { return w.next(c) == nil })
-	if len(offering) > 0 && len(w.awaitedTurns()) > 0 {
+	if len(offering) == 0 {
+		return
+	}
+	w.earlier.advance(setOf(w.roster), slices.MinFunc(offering, byFirstPass).Passes[0].Record.Time)
+	if len(w.awaitedTurns()) > 0 {
 		w.blockedBy = aTurn
 	}
 	for len(offering) > 0 && w.blockedBy == nothing {
-		c := slices.MinFunc(offering, func(a, b *call) int { return a.Passes[0].Record.Time.Compare(b.Passes[0].Record.Time) })
+		c := slices.MinFunc(offering, byFirstPass)
 		p, epoch := c.Passes[0], c.Report.Epoch
+		awaited, overdue := w.withEarlier(p.Record.Time, offering)
+		if len(awaited) > 0 || w.earlier.isAsking {
+			w.blockedBy, w.awaited = anEarlierPass, awaited
+			return
+		}
+		if len(overdue) > 0 {
+			p.Record.Note = strings.TrimSuffix("counted ahead of earlier passes that are held up on host "+hosts.NameSome(overdue)+"; "+p.Record.Note, "; ")
+		}
 		if c.reply.Rulings[p.Record.ID].Met { // it has come twice, under two places
 			w.book.Void(epoch, p.Record.Waits.Pass)
 		} else if hit, ok := w.book.Number(hitcount.Pass{Epoch: epoch, Place: p.Record.Waits.Pass, Time: p.Record.Time.UnixNano(), Held: p.Held}); !ok {
@@ -319,7 +350,7 @@ func (w *write) answer(c *call) {
 	e := w.book.Hosts[epoch]
 	c.reply.Spans, c.reply.Stalled = slices.Clone(e.Unheard), w.next(c) != nil
 	if c.WantsShare && w.sharers > 0 && e.Through >= c.Report.Wanted && (!w.book.IsFull() || !w.mayLetGo) {
-		if share, given := w.book.Share(epoch, w.sharers, w.turns.waitingBesides(w.book, epoch)); given {
+		if share, given := w.book.Share(epoch, w.sharers, w.waitingBesides(epoch)); given {
 			c.reply.Spans = append(c.reply.Spans, share)
 		}
 	}
@@ -329,6 +360,12 @@ func (w *write) answer(c *call) {
 // publish follows a write that has succeeded.
 func (w *write) publish() {
 	w.show()
+	if w.hasNumbered || w.blockedBy != anEarlierPass {
+		w.earlier.heldUp = time.Time{}
+	}
+	if w.blockedBy == anEarlierPass {
+		w.earlier.heldUp = cmp.Or(w.earlier.heldUp, time.Now())
+	}
 	w.locked(func() {
 		isRecalling := len(w.shown.Awaited) > 0
 		if w.hasNumbered || w.blockedBy == nothing && !isRecalling {
@@ -340,6 +377,9 @@ func (w *write) publish() {
 		w.shown.retry = time.Time{}
 		if w.blockedBy == aTurn {
 			w.shown.retry, w.shown.Awaited = w.turns.ends, w.awaitedTurns()
+		}
+		if w.blockedBy == anEarlierPass {
+			w.shown.retry, w.shown.Awaited = w.earlier.heldUp.Add(earlierTime), w.awaited
 		}
 		for _, c := range w.answered {
 			w.endCall(c, nil)

@@ -3,6 +3,7 @@ package hits
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,7 @@ type Store struct {
 	readers sync.Map      // of *notify.Signal, by owner, so that a hit wakes only those who want it
 	added   atomic.Uint64 // hits since the start
 	refused sync.Map      // of errors, by the source whose last hits could not be stored
+	lost    sync.Map      // of errors, by the host whose loss could not be stored
 	behind  Behind
 	ration  ration
 
@@ -107,6 +109,15 @@ func (s *Store) Forget(host string) {
 	s.refused.Delete(source{host, true})
 }
 
+// NoteUnstoredLoss takes the result of an attempt to store that a host was lost.
+func (s *Store) NoteUnstoredLoss(host string, err error) {
+	if err != nil {
+		s.lost.Store(host, err)
+	} else {
+		s.lost.Delete(host)
+	}
+}
+
 // Keep stores readings that their agent's disk does not have. The next exchange takes them there.
 func (s *Store) Keep(host string, records ...hitlog.Record) error {
 	err := s.write(func(tx *store.Tx) []hitlog.Record { return s.log.Add(tx, host, records...) })
@@ -176,6 +187,9 @@ func (s *Store) Refuses() bool { return s.refusal() != "" }
 func (s *Store) missing(ctx context.Context, patient bool) string {
 	if refusal := s.refusal(); refusal != "" {
 		return refusal
+	}
+	for host, err := range s.lost.Range {
+		return fmt.Sprintf("host %s was lost with any hits that it had yet to send, and the coordinator %v", host, err)
 	}
 	return s.behind(ctx, patient)
 }

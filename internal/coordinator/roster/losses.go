@@ -35,10 +35,18 @@ func (r *Roster) noteLoss(host string) {
 	if r.config.Orders.Get().Intents.IsBlank() {
 		return
 	}
-	loss := Loss{host, time.Now()}
-	r.post(func(tx *store.Tx) {
-		others := slices.DeleteFunc(RecentLosses(tx), func(other Loss) bool { return other.Host == host })
+	r.storeLoss(Loss{host, time.Now()})
+}
+
+// storeLoss tries until the disk has room. Meanwhile lists of hits fail.
+func (r *Roster) storeLoss(loss Loss) {
+	r.config.DB.Post(func(tx *store.Tx) {
+		others := slices.DeleteFunc(RecentLosses(tx), func(other Loss) bool { return other.Host == loss.Host })
 		lossesTable.Put(tx, "recent", append(others, loss))
+	}, func(err error) {
+		if r.config.Hits.NoteUnstoredLoss(loss.Host, err); err != nil && r.config.Ctx.Err() == nil {
+			time.AfterFunc(time.Second, func() { r.storeLoss(loss) })
+		}
 	})
 }
 

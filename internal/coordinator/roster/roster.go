@@ -190,7 +190,7 @@ func (r *Roster) Linger(ctx context.Context, _ api.None) (api.None, error) {
 const owing = "has backups that the coordinator has yet to read"
 
 // Leave answers hostapi.Leave.
-func (r *Roster) Leave(ctx context.Context, _ api.None) (api.None, error) {
+func (r *Roster) Leave(ctx context.Context, request hostapi.LeaveRequest) (api.None, error) {
 	link, err := r.calling(ctx)
 	if err != nil {
 		return api.None{}, err
@@ -199,6 +199,9 @@ func (r *Roster) Leave(ctx context.Context, _ api.None) (api.None, error) {
 		return api.None{}, rpc.Errorf(rpc.Conflict, "the host %s", owing)
 	}
 	slog.Info("host left", "host", link.Name)
+	if request.HasUnsent {
+		r.noteLoss(link.Name)
+	}
 	r.config.Hosts.NoteIdle(link)
 	r.removeHost(link.ID)
 	return api.None{}, nil

@@ -64,16 +64,24 @@ func (p *Process) Disarm(id uint32) error {
 // had no value while it has been armed.
 func (p *Process) Faults(id uint32) [cond.Faults]uint64 { return p.FaultsOf(id, 0) }
 
-// FaultsOf is Faults for a breakpoint that has editions. Only the one that is armed has any.
+// FaultsOf is Faults for a breakpoint that has editions. Only the one that was armed last has any.
 func (p *Process) FaultsOf(id uint32, edition uint8) (counts [cond.Faults]uint64) {
-	p.eachTrigger(id, func(t *trigger) {
-		if t.id != joinEdition(id, edition) {
-			return
+	if !p.use() {
+		return counts
+	}
+	defer p.done()
+	p.arming.Lock()
+	defer p.arming.Unlock()
+	if kept := p.disarmed[id]; kept.id == joinEdition(id, edition) {
+		counts = kept.counts
+	}
+	for _, site := range p.armed[id] {
+		if _, t, _ := p.find(site, id); t != nil && t.id == joinEdition(id, edition) {
+			for fault := range counts {
+				counts[fault] += t.faults[fault].Load()
+			}
 		}
-		for fault := range counts {
-			counts[fault] += t.faults[fault].Load()
-		}
-	})
+	}
 	return counts
 }
 
@@ -169,6 +177,7 @@ func (p *Process) replace(id uint32, triggers map[*site]uint32) error {
 	for _, site := range p.armed[id] {
 		if link, old, _ := p.find(site, id); old != nil && triggers[site] == 0 {
 			p.heap.retired = append(p.heap.retired, retiredTrigger{site, link.Swap(old.next.Load())})
+			p.keepFaults(id, old)
 			errs = append(errs, p.syncTrap(site))
 		}
 	}
@@ -185,6 +194,7 @@ func (p *Process) replace(id uint32, triggers map[*site]uint32) error {
 			}
 			p.heap.retired = append(p.heap.retired, retiredTrigger{site, link.Load()})
 		}
+		p.restoreFaults(id, p.triggerAt(at))
 		link.Store(at)
 		if p.armed[id] = append(p.armed[id], site); old == nil {
 			errs = append(errs, p.syncTrap(site))

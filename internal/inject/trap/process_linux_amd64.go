@@ -37,10 +37,11 @@ type Process struct {
 	memory   *os.File // nil if the process was dead when adopted
 
 	arming       sync.Mutex
-	siteAt       map[uint64]*site   // by PC
-	siteAsked    map[uint64]*site   // by the address of a place, which may be a little before
-	sites        []*site            // by slot
-	armed        map[uint32][]*site // each breakpoint's sites
+	siteAt       map[uint64]*site          // by PC
+	siteAsked    map[uint64]*site          // by the address of a place, which may be a little before
+	sites        []*site                   // by slot
+	armed        map[uint32][]*site        // each breakpoint's sites
+	disarmed     map[uint32]disarmedFaults // by breakpoint
 	heap         allocator
 	trappedPage  map[uint64][]*site // each page's sites
 	plugins      []*codeReader

@@ -1,0 +1,48 @@
+package sharing
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/home"
+)
+
+func TestPassesThatWaitedForAReaderOnTwoHostsAreNumberedByTime(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--if", `word+"." != "."`, "--times", "4")
+	c.Coordinator.Crash()
+	for n := range 8 {
+		<-c.send(n%2, fmt.Sprint(n), "")
+		awaitOnDisk(t, home.Home(c.Hosts[n%2].Home).AgentDB(), fmt.Sprintf(`-%d","breakpoint"`, 1+n/2))
+	}
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("both hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
+	var got []string
+	for _, hit := range awaitHits(c.Admin, 4) {
+		got = append(got, hit.Message)
+	}
+	if slices.Sort(got); !slices.Equal(got, []string{"0", "1", "2", "3"}) {
+		t.Errorf("the hits are passes %q", got)
+	}
+}
+
+func TestReasonsForUndecidedPassesOutlastADisable(t *testing.T) {
+	t.Parallel()
+	const rounds, passes = 3, 2
+	c := countersOn(t, 1)
+	c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", "word[9] == 'x'")
+	for range rounds {
+		for range passes {
+			<-c.send(0, "short", "")
+		}
+		c.Admin.Do("disable", "1")
+		c.Admin.Do("enable", "1")
+	}
+	rig.Until(t, "each pass has its reason", func() bool {
+		b := c.breakpoint()
+		return b.Undecided == rounds*passes && len(b.Faults) == 1 && b.Faults[0].Passes == b.Undecided
+	})
+}

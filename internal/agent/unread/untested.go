@@ -1,0 +1,87 @@
+package unread
+
+import (
+	"cmp"
+
+	"lull.example/lull/internal/agent/losses"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hostapi"
+)
+
+// A pass is untested if its breakpoint has a count, and a reader has yet to say whether the pass takes part in that.
+func isUntested(record *hostapi.HitRecord) bool {
+	return record.AwaitsVerdict() && record.Waits.Epoch == 0
+}
+
+func (q *Queue) noteUntested(record *hostapi.HitRecord) {
+	if !isUntested(record) {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.untested[record.Breakpoint] == nil {
+		q.untested[record.Breakpoint] = map[string]int64{}
+	}
+	q.untested[record.Breakpoint][record.ID] = record.Time.UnixNano()
+}
+
+func (q *Queue) noteTested(record *hostapi.HitRecord) {
+	if !isUntested(record) {
+		return
+	}
+	q.mu.Lock()
+	if delete(q.untested[record.Breakpoint], record.ID); len(q.untested[record.Breakpoint]) == 0 {
+		delete(q.untested, record.Breakpoint)
+	}
+	q.mu.Unlock()
+	if q.config.Tested != nil {
+		q.config.Tested(record.Breakpoint)
+	}
+}
+
+// Untested describes a breakpoint's untested passes, in memory and on the disk.
+func (q *Queue) Untested(breakpoint int) (passes hostapi.Unoffered) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, time := range q.untested[breakpoint] {
+		passes.Since, passes.Untested = min(cmp.Or(passes.Since, time), time), passes.Untested+1
+	}
+	return passes
+}
+
+func (q *Queue) tellBacklog() {
+	q.backlog.Oldest = map[int]uint64{}
+	for _, l := range q.lanes {
+		for _, t := range l.tickets {
+			if len(q.backlog.Oldest) == len(q.backlog.Waiting) {
+				break
+			}
+			if _, found := q.backlog.Oldest[t.breakpoint]; !found {
+				q.backlog.Oldest[t.breakpoint] = t.serial
+			}
+		}
+	}
+	q.config.Backlog(q.backlog)
+}
+
+// wasCounted reports whether an untested copy is on an old disk, and an earlier agent has had it read.
+// A second reading would count it again. Any other copy can be read twice, since its hit has one id.
+func wasCounted(c Copy, last losses.Backlog) bool {
+	oldest, someWait := last.Oldest[c.Record.Breakpoint]
+	return isUntested(&c.Record) && c.Serial != 0 && c.Serial <= last.Stored && (!someWait || c.Serial < oldest)
+}
+
+// catchUp removes such copies from an old disk, and keeps that from giving out serials again.
+func (q *Queue) catchUp(indexes []uint64) {
+	stored := max(q.backlog.Stored, q.config.Last.Stored)
+	err := q.config.DB.Update(func(tx *store.Tx) {
+		for _, index := range indexes {
+			log.Delete(tx, index)
+		}
+		everStored.Put(tx, "ever", stored)
+	})
+	if err == nil { // or else the next agent tries
+		q.backlog.Stored = stored
+		q.tellBacklog()
+	}
+}

@@ -1,0 +1,129 @@
+package counts
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/hostapi"
+)
+
+// A pass may be slow to reach the coordinator: it waits for its callers, for a reader, or for the network.
+// Later passes must not take its number. So each report says since when its host has passes that it cannot offer yet.
+// And a pass that comes late may have met a fault that holds up other hosts' reports too, so those hosts are asked.
+const (
+	// lateAge is TCP's shortest wait before it sends a packet again.
+	lateAge = 200 * time.Millisecond
+	// askTime is how long a host has to answer. Its attempts to connect may be 4 s apart.
+	askTime = 5 * time.Second
+	// earlierTime is how long passes wait for earlier ones. A capture may wait 10 s for its callers.
+	earlierTime = 15 * time.Second
+)
+
+// earlier knows of the passes that have yet to be offered. Like turns, it is not stored.
+type earlier struct {
+	byEpoch map[uint64]unoffered
+	heldUp  time.Time // since when passes have waited for some, with none numbered
+
+	askedAt  time.Time // the fleet time at which the hosts were last asked
+	isAsking bool
+	absent   map[string]bool // hosts that gave no answer, and have not reported since
+}
+
+type unoffered struct {
+	hostapi.Waiting
+	host      string
+	isOverdue bool
+}
+
+// note takes a host's word, unless a newer one has come.
+func (e *earlier) note(host string, word hostapi.Waiting) {
+	if e.byEpoch == nil {
+		e.byEpoch, e.absent = map[uint64]unoffered{}, map[string]bool{}
+	}
+	delete(e.absent, host)
+	if was := e.byEpoch[word.Epoch]; word.Serial > was.Serial {
+		e.byEpoch[word.Epoch] = unoffered{word, host, was.isOverdue && was.Since == word.Since}
+	}
+}
+
+// advance forgets the hosts that have left, and stops waiting for those that have held up a pass for too long.
+func (e *earlier) advance(hosts map[string]bool, next time.Time) {
+	maps.DeleteFunc(e.byEpoch, func(_ uint64, u unoffered) bool { return !hosts[u.host] })
+	if e.heldUp.IsZero() || time.Since(e.heldUp) < earlierTime {
+		return
+	}
+	for epoch, u := range e.byEpoch {
+		u.isOverdue = u.isOverdue || u.isBefore(next)
+		e.byEpoch[epoch] = u
+	}
+}
+
+func (u unoffered) isBefore(pass time.Time) bool { return u.Since != 0 && u.Since < pass.UnixNano() }
+
+// untestedBesides counts the passes that wait for a reader on other hosts.
+func (e *earlier) untestedBesides(epoch uint64) (passes uint64) {
+	for other, u := range e.byEpoch {
+		if other != epoch && !u.isOverdue {
+			passes += u.Untested
+		}
+	}
+	return passes
+}
+
+// isLate reports whether a call tells of a pass that has waited, and that came after the hosts were last asked.
+func (e *earlier) isLate(c *call) bool {
+	isLate := func(pass time.Time) bool { return pass.After(e.askedAt) && c.arrived.Sub(pass) > lateAge }
+	return c.Unoffered.Since > hostapi.AnyTime && isLate(time.Unix(0, c.Unoffered.Since)) ||
+		slices.ContainsFunc(c.Passes, func(p hostapi.WaitingPass) bool { return !p.Held && isLate(p.Record.Time) })
+}
+
+// noteEarlier takes in a call, and decides which hosts to ask.
+func (w *write) noteEarlier(c *call) {
+	e := &w.earlier
+	e.note(c.host, hostapi.Waiting{Epoch: c.Report.Epoch, Serial: c.Serial, Unoffered: c.Unoffered})
+	if !e.isAsking && w.book.OrderMatters() && e.isLate(c) {
+		w.toAsk = slices.DeleteFunc(slices.Clone(w.roster), func(host string) bool { return host == c.host || e.absent[host] })
+		e.askedAt, e.isAsking = c.arrived, len(w.toAsk) > 0
+	}
+}
+
+// withEarlier names the hosts that have passes from before a time, and offer none now. Those that are overdue are named apart.
+func (w *write) withEarlier(pass time.Time, offering []*call) (awaited, overdue []string) {
+	for epoch, u := range w.earlier.byEpoch {
+		switch {
+		case !u.isBefore(pass), !w.book.OrderMatters(), slices.ContainsFunc(offering, func(c *call) bool { return c.Report.Epoch == epoch }):
+		case u.isOverdue:
+			overdue = append(overdue, u.host)
+		default:
+			awaited = append(awaited, u.host)
+		}
+	}
+	return awaited, overdue
+}
+
+// ask finds out which passes wait on some hosts, and then lets the count go on.
+func (c *Counts) ask(n *count, hosts []string) {
+	ctx, cancel := context.WithTimeout(context.Background(), askTime)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, host := range hosts {
+		asking.Go(func() {
+			word, err := c.fleet.AskWaiting(ctx, host, n.breakpoint)
+			n.writing.Lock()
+			defer n.writing.Unlock()
+			if err != nil {
+				n.earlier.absent[host] = true
+			} else {
+				n.earlier.note(host, word)
+			}
+		})
+	}
+	asking.Wait()
+	_ = c.write(n, func() bool { // the calls that wait hear of a failure
+		n.earlier.isAsking = false
+		return true
+	})
+}
