@@ -25,21 +25,22 @@ tolerations: {{ toJson .Values.tolerations }}
 {name: {{ index . 0 }}, valueFrom: {fieldRef: {fieldPath: {{ index . 1 }}}}}
 {{- end }}
 
-{{/* A service account with rights in the cluster and in lull's namespace: (dict "name" "namespace" "cluster" "own"). */}}
+{{/* A service account with rights in the cluster and in lull's namespace: (dict "name" "namespace" "cluster" "own" ["annotations"]). */}}
 {{- define "lull.account" -}}
+{{- $metadata := pick . "name" "annotations" | toJson -}}
 apiVersion: v1
 kind: ServiceAccount
-metadata: {name: {{ .name }}}
+metadata: {{ $metadata }}
 {{- range $kind, $rules := dict "ClusterRole" .cluster "Role" .own }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: {{ $kind }}
-metadata: {name: {{ $.name }}}
+metadata: {{ $metadata }}
 rules: {{ $rules }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: {{ $kind }}Binding
-metadata: {name: {{ $.name }}}
+metadata: {{ $metadata }}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: {{ $kind }}, name: {{ $.name }}}
 subjects: [{kind: ServiceAccount, name: {{ $.name }}, namespace: {{ quote $.namespace }}}]
 {{- end }}
