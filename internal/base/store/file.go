@@ -116,6 +116,7 @@ type fileTables struct {
 	tx       *bolt.Tx
 	unsealed bool // it has format 1 or 2
 	changed  bool
+	removed  int    // entries, and so at most that many pages are empty
 	added    uint64 // to the sum of checksums
 }
 
@@ -236,7 +237,7 @@ func (f *fileTables) put(table, key string, value []byte) {
 func (f *fileTables) remove(table, key string) {
 	defer blameFile()
 	if bucket := f.tx.Bucket([]byte(table)); bucket != nil && f.forget(bucket, key) {
-		f.changed = true
+		f.changed, f.removed = true, f.removed+1
 		check(bucket.Delete([]byte(key)))
 	}
 }
@@ -253,15 +254,23 @@ func (f *fileTables) drop(table string) {
 }
 
 func (f *fileTables) scan(table, from string, backward bool) iter.Seq2[string, []byte] {
+	// Deletes leave empty pages until the commit. bbolt's Prev gives nil at one as it does at the table's
+	// beginning, and its Last never returns if all are empty. So a backward scan ends by the first key.
 	var cursor *bolt.Cursor
+	var first, key []byte
 	next := func() (string, []byte) {
 		defer blameFile()
-		var key, stored []byte
+		var stored []byte
 		switch {
 		case cursor == nil:
 			bucket := f.tx.Bucket([]byte(table))
 			if bucket == nil {
 				return "", nil
+			}
+			if backward {
+				if first, _ = bucket.Cursor().First(); first == nil || string(first) >= from {
+					return "", nil
+				}
 			}
 			cursor = bucket.Cursor()
 			if key, stored = cursor.Seek([]byte(from)); backward && key == nil {
@@ -269,10 +278,15 @@ func (f *fileTables) scan(table, from string, backward bool) iter.Seq2[string, [
 			} else if backward {
 				key, stored = cursor.Prev()
 			}
-		case backward:
-			key, stored = cursor.Prev()
-		default:
+		case !backward:
 			key, stored = cursor.Next()
+		case bytes.Compare(key, first) <= 0:
+			return "", nil
+		default:
+			key, stored = cursor.Prev()
+		}
+		for skipped := 0; backward && key == nil && skipped < f.removed; skipped++ {
+			key, stored = cursor.Prev()
 		}
 		return string(key), f.value(table, key, stored)
 	}
