@@ -218,17 +218,16 @@ func (s *Store) page(ctx context.Context, request api.HitsRequest, owner string)
 		Owner: owner, Breakpoint: request.Breakpoint, Trace: request.Trace, Undecided: request.Undecided,
 		Group: request.Group, Process: request.Process, Kind: request.Kind,
 	}
-	ctx, cancel := context.WithTimeout(ctx, api.WatchPeriod)
+	waiting, cancel := context.WithTimeout(ctx, api.WatchPeriod)
 	defer cancel()
 	s.db.Settle()
 	if request.Back {
-		return store.Read(s.db, func(tx *store.Tx) api.HitList {
-			return filter.PageBack(tx, request.After, request.Before, request.Latest)
-		})
+		err = s.viewInTurn(ctx, func(tx *store.Tx) { list = filter.PageBack(tx, request.After, request.Before, request.Latest) })
+		return list, err
 	}
 	list.Next = request.After
-	_ = s.signalFor(owner).Until(ctx, func() bool {
-		err = s.db.View(func(tx *store.Tx) {
+	_ = s.signalFor(owner).Until(waiting, func() bool {
+		err = s.viewInTurn(ctx, func(tx *store.Tx) {
 			if request.Latest > 0 {
 				list.Next = filter.BeforeLast(tx, request.Latest)
 			}
