@@ -95,6 +95,11 @@ type unsentError struct{ error }
 
 func (e unsentError) Unwrap() error { return e.error }
 
+// A cutError is the failure of a connection after a call was sent on it.
+type cutError struct{ error }
+
+func (e cutError) Unwrap() error { return e.error }
+
 func (l *line) call(ctx context.Context, message []byte, path string, reply any) error {
 	buffer := newMessageBuffer()
 	defer reuse(buffer)
@@ -103,8 +108,11 @@ func (l *line) call(ctx context.Context, message []byte, path string, reply any)
 	if errors.As(err, new(unsentError)) && ctx.Err() == nil {
 		return unsentError{l.unreachable(ctx, err)}
 	}
+	if err != nil && ctx.Err() == nil {
+		return cutError{l.unreachable(ctx, err)}
+	}
 	if err != nil {
-		return l.unreachable(ctx, err)
+		return ctx.Err()
 	}
 	l.recent.add(time.Since(began))
 	var status int

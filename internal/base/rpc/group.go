@@ -27,6 +27,9 @@ const (
 	askPause    = 50 * time.Millisecond
 )
 
+// Unsure ends the error of a call that has reached its server, and got no answer.
+const Unsure = "this may or may not have taken effect; look before you try again"
+
 // A Lead is what a server says of its group.
 type Lead struct {
 	Leads     bool     `json:"leads"`
@@ -103,6 +106,9 @@ func (g *group) call(ctx context.Context, message []byte, path string, reply any
 		}
 		err = to.call(ctx, message, path, reply)
 		_, unsent := errors.AsType[unsentError](err)
+		if _, isCut := errors.AsType[cutError](err); isCut {
+			return Errorf(Unavailable, "%v, so %s", err, Unsure)
+		}
 		if !unsent && CodeOf(err) != Misdirected {
 			return err
 		}
@@ -184,8 +190,10 @@ func (g *group) watch(l *leader) {
 		if errors.Is(err, context.DeadlineExceeded) {
 			var next *leader
 			next, err = g.search(g.ctx, heard.Add(searchLimit))
-			if err == nil && next.line != l.line {
-				err = Errorf(Unavailable, "the coordinator at %s fell silent, and %s leads now, so this may or may not have taken effect; look, and try again", l.address, next.address)
+			if err != nil {
+				err = Errorf(CodeOf(err), "the coordinator at %s fell silent, so %s: %v", l.address, Unsure, err)
+			} else if next.line != l.line {
+				err = Errorf(Unavailable, "the coordinator at %s fell silent, and %s leads now, so %s", l.address, next.address, Unsure)
 			}
 			if err == nil {
 				lead = next.lead

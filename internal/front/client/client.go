@@ -30,7 +30,11 @@ func Retry[Request, Reply any](ctx context.Context, c *rpc.Client, method rpc.Me
 // Advise adds what to do to the error of a coordinator that did not answer.
 func Advise(err error) error {
 	if rpc.CodeOf(err) == rpc.Unavailable && !strings.Contains(err.Error(), "`lull ") {
-		return fmt.Errorf("%w; check that the coordinator runs (`lull up` or `lull coordinator`), and try again", err)
+		retry := ", and try again"
+		if strings.Contains(err.Error(), "try again") {
+			retry = ""
+		}
+		return fmt.Errorf("%w; check that the coordinator runs (`lull up` or `lull coordinator`)%s", err, retry)
 	}
 	return err
 }

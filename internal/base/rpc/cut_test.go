@@ -1,0 +1,33 @@
+package rpc
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/base/must"
+)
+
+func TestACallThatIsCutSaysThatItMayHaveTakenEffect(t *testing.T) {
+	identity := must.Get(NewIdentity(must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
+	listener, mux := must.Get(net.Listen("tcp", "127.0.0.1:0")), http.NewServeMux()
+	serving, kill := context.WithCancel(t.Context())
+	defer kill()
+	anyone := func(r *http.Request) (context.Context, error) { return r.Context(), nil }
+	whoServes.Handle(mux, 100, anyone, func(context.Context, bool) (int, error) {
+		kill()
+		<-t.Context().Done()
+		return 0, nil
+	})
+	go func() { _ = Serve(serving, listener, identity, mux) }()
+	client := NewGroupClient([]string{listener.Addr().String()}, nil, identity.Fingerprint, "", nil)
+	defer client.Close()
+	if _, err := whoServes.Call(t.Context(), client, true); CodeOf(err) != Unavailable || !strings.Contains(err.Error(), "may or may not") {
+		t.Errorf("it says %v", err)
+	}
+}
