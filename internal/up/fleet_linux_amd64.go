@@ -42,6 +42,7 @@ func (s *supervisor) runFleet(ctx context.Context, processes []fleetfile.Process
 	if err != nil {
 		return err
 	}
+	// One whose disk is lost answers nothing else until its hosts have called.
 	err = await(ctx, coordinator, "the coordinator", func() bool { s.admin, _ = probe(ctx, coordinatorHome); return s.admin != nil })
 	if err != nil {
 		return err
@@ -102,7 +103,7 @@ func probe(ctx context.Context, h home.Home) (*rpc.Client, bool) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if _, err := api.GetTimeline.Call(ctx, c, api.None{}); err != nil { // unlike WhoAmI, it fails until a lost disk is recovered
+	if _, err := api.WhoAmI.Call(ctx, c, api.None{}); err != nil {
 		c.Close()
 		return nil, false
 	}
@@ -171,6 +172,7 @@ func (s *supervisor) startHosts(ctx context.Context, hosts []string) error {
 		}
 		go s.reportExit(ctx, "the agent of host "+name, agents[i])
 	}
+	s.forgetOthers(ctx, hosts) // a recovery may have brought them back
 	return nil
 }
 
