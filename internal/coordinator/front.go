@@ -44,7 +44,7 @@ func (f *front) lead() rpc.Lead {
 	lead := rpc.Lead{Addresses: f.member.Addresses()}
 	if s := f.current.Load(); !s.isOver() {
 		lead.Leads, lead.Term = true, s.id
-	} else if !f.member.IsAlone() {
+	} else {
 		lead.Problem = f.member.Problem()
 	}
 	return lead

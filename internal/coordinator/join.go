@@ -56,8 +56,8 @@ func (m *member) hail(address string) {
 }
 
 // awaitHail returns the address in one, or nothing after a moment.
-func (m *member) awaitHail() []string {
-	conn, buffer := m.port.Datagrams, make([]byte, 512)
+func awaitHail(port endpoint.Endpoint) []string {
+	conn, buffer := port.Datagrams, make([]byte, 512)
 	_ = conn.SetReadDeadline(time.Now().Add(hailWait)) // if that fails, so does the read
 	defer func() { _ = conn.SetReadDeadline(time.Time{}) }()
 	for {
@@ -80,7 +80,7 @@ func (m *member) obtainKey(ctx context.Context, join ticket.Ticket) (seeds []str
 		return seeds, nil
 	}
 	err = errors.New("the ticket names no other coordinator")
-	for tries, hailed := 0, []string(nil); ctx.Err() == nil; tries, hailed = tries+1, m.awaitHail() {
+	for tries, hailed := 0, []string(nil); ctx.Err() == nil; tries, hailed = tries+1, awaitHail(m.port) {
 		for _, address := range slices.Concat(hailed, seeds) {
 			if address == m.address {
 				continue

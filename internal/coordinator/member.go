@@ -16,12 +16,15 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/endpoint"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/blobs"
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/front/web"
@@ -38,8 +41,9 @@ type member struct {
 	issuer   *ticket.Issuer
 	front    front
 	mirror   *blobs.Mirror
-	mayBeOld bool                   // the disk, as far as the next term knows
-	outdated atomic.Pointer[string] // why the disk is old, from the term that has found that out
+	floor    atomic.Pointer[floor.Floor] // the present term's
+	mayBeOld bool                        // the disk, as far as the next term knows
+	outdated atomic.Pointer[string]      // why the disk is old, from the term that has found that out
 }
 
 // Run serves until ctx ends. If a file turns out to be damaged, it starts afresh on the same port.
@@ -54,13 +58,16 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	err = rewind(ctx, config)
+	err = rewind(ctx, config, join)
 	if err != nil {
 		return err
 	}
 	for {
 		err := runMember(ctx, config, join)
 		if ctx.Err() != nil {
+			if config.Restore != "" {
+				restore.NoteShutdown(config.Home)
+			}
 			return nil
 		}
 		if !errors.Is(err, replica.ErrReopen) && !errors.Is(err, store.ErrDamaged) {
@@ -77,28 +84,15 @@ func openState(h home.Home) (*store.DB, error) {
 	return db, err
 }
 
-// rewind does what Config.Restore or Config.Alone asks for.
-func rewind(ctx context.Context, config Config) error {
-	if config.Restore == "" && !config.Alone {
-		return nil
-	}
-	db, err := openState(config.Home)
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	if config.Alone {
-		return restore.Alone(ctx, config.Home, db)
-	}
-	return restore.FromBackup(ctx, config.Home, db, config.Restore, hits.Migration)
-}
-
 func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
 	db, err := openState(config.Home)
 	if err != nil {
 		return err
 	}
 	defer db.Close()
+	if config.Restore == "" {
+		restore.NotePlainStart(config.Home, db, join != nil)
+	}
 	m := &member{config: config}
 	m.port, err = listen(db, config.Listen, config.Home)
 	if err != nil {
@@ -126,6 +120,7 @@ func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
 		serveErr = rpc.Serve(serving, m.port.Calls, identity, m.routes())
 	})
 	background.Go(func() { m.rememberCoordinators(serving) })
+	background.Go(func() { m.rememberRevocations(serving) })
 	background.Go(func() { m.mirror.Run(serving) })
 	slog.Info("coordinator listening", "address", m.address)
 	err = m.Run(ctx, func(term *replica.Term) error { return m.serveTerm(ctx, term) })
@@ -180,6 +175,7 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 		Dial:       func(address string) *rpc.Client { return rpc.NewClient(address, peer.Coordinator, peer.Secret) },
 		Guard:      access.CoordinatorsOnly(m.issuer),
 		Unanswered: m.hail,
+		IsPaused:   m.isPaused,
 	})
 	m.front.member, m.front.toLeader = m.Member, rpc.NewTransport(peer.Coordinator)
 	return err
@@ -208,4 +204,25 @@ func (m *member) rememberCoordinators(ctx context.Context) {
 		}
 		return false
 	})
+}
+
+// rememberRevocations copies them to the key's file as a follower applies them, so that no older database in this home admits their tickets.
+func (m *member) rememberRevocations(ctx context.Context) {
+	for ; ctx.Err() == nil; notify.Sleep(ctx, housekeepingPeriod) {
+		applied := m.Applied.Next()
+		if m.Leader() != m.address { // or else its term does
+			var counts map[string]int
+			_ = m.View(func(tx *store.Tx) { counts = intents.Stored(tx).Revocations }) // the disk reports its own trouble
+			_ = m.issuer.AddRevocations(counts)                                        // or else after the next change
+		}
+		select {
+		case <-applied:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (m *member) isPaused() bool {
+	present := m.floor.Load()
+	return present != nil && present.State().State != api.Running
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net/http"
 
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/admin"
@@ -19,6 +21,7 @@ func (m *member) serveTerm(shutdown context.Context, term *replica.Term) error {
 	ctx, end := context.WithCancel(shutdown)
 	defer end()
 	defer context.AfterFunc(term.Ctx, end)()
+	defer m.floor.Store(nil)
 	why, err := store.Read(term.DB, restore.Outdated)
 	if err != nil {
 		return err
@@ -68,4 +71,26 @@ func (m *member) refuse(ctx context.Context, term *replica.Term, why string) (er
 	}()
 	m.front.serve(ctx, term, routes)
 	return nil
+}
+
+// onceSure adds to a guard that a lone coordinator with a ticket changes nothing before a host has called. Others may have
+// joined it since its disk was written, and it would then drop the change when it hears from them.
+func (c *coordinator) onceSure(guard rpc.Guard) rpc.Guard {
+	return c.unlessInDoubt(guard, func() bool { return c.recoveries.MayLack(c.orders.Get(), c.hosts) })
+}
+
+// onceKnownHostsAreSure is onceSure for the call that a fleet's first host needs.
+func (c *coordinator) onceKnownHostsAreSure(guard rpc.Guard) rpc.Guard {
+	return c.unlessInDoubt(guard, func() bool { return len(c.recoveries.Unheard(c.orders.Get(), c.hosts)) > 0 })
+}
+
+func (c *coordinator) unlessInDoubt(guard rpc.Guard, awaitsHosts func() bool) rpc.Guard {
+	return func(r *http.Request) (context.Context, error) {
+		ctx, err := guard(r)
+		if err == nil && c.member.config.Join != "" && !c.recoveries.Vouched() && awaitsHosts() {
+			return ctx, rpc.Errorf(rpc.Unavailable, "the coordinator has a ticket, but its disk knows of no other coordinator and may be old, so it changes nothing "+
+				"until a host or another coordinator calls it; if it is the only one, start `lull coordinator` without the ticket")
+		}
+		return ctx, err
+	}
 }

@@ -86,6 +86,7 @@ type coordinator struct {
 
 // wire makes the services, and gives each the parts that it uses.
 func (c *coordinator) wire() {
+	c.member.floor.Store(c.floor)
 	c.recovery = &recovery.Service{
 		Began: c.began, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Binaries: c.binaries, Sources: c.sourceFiles,
 		Blobs: c.blobs, Recoveries: &c.recoveries, Tickets: c.tickets, Audit: c.audit, Reach: c.reach, IsSafe: c.hasThree,

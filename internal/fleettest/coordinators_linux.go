@@ -13,9 +13,17 @@ import (
 	"lull.example/lull/internal/home"
 )
 
-// AddCoordinators starts more, and returns once all are ready. From then on the fleet's Client
-// has a home of its own, so that any coordinator may lose its disk.
+// AddCoordinators starts more, and returns once all are ready.
 func (f *Fleet) AddCoordinators(ctx context.Context, count int) error {
+	err := f.StartCoordinators(ctx, count)
+	if err != nil {
+		return err
+	}
+	return f.AwaitCoordinators(ctx)
+}
+
+// StartCoordinators starts more. From then on the fleet's Client has a home of its own, so that any coordinator may lose its disk.
+func (f *Fleet) StartCoordinators(ctx context.Context, count int) error {
 	ticket, err := f.Run(ctx, "invite", "--coordinator")
 	if err != nil {
 		return err
@@ -37,7 +45,7 @@ func (f *Fleet) AddCoordinators(ctx context.Context, count int) error {
 		}
 		f.Coordinators = append(f.Coordinators, d)
 	}
-	return f.AwaitCoordinators(ctx)
+	return nil
 }
 
 func (f *Fleet) moveClient() error {
@@ -85,4 +93,14 @@ func (d *Daemon) CopyDisk() (putBack func() error, err error) {
 		return nil, err
 	}
 	return func() error { return errors.Join(d.LoseDisk(), os.Rename(copied, d.Home)) }, os.CopyFS(copied, os.DirFS(d.Home))
+}
+
+// RestartInPlaceOfTicket is RestartWith for the options that take the place of a coordinator's ticket.
+func (d *Daemon) RestartInPlaceOfTicket(options ...string) error {
+	args := d.args
+	defer func() { d.args = args }()
+	if i := slices.Index(args, "--join"); i >= 0 {
+		d.args = slices.Concat(args[:i], args[i+2:])
+	}
+	return d.RestartWith(options...)
 }

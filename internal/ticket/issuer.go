@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
@@ -19,6 +20,7 @@ type Issuer struct {
 	root     []byte
 
 	path        string
+	mu          sync.Mutex     // held while the file is written
 	revocations map[string]int // as in the file
 }
 

@@ -94,10 +94,31 @@ func encodeKey(der []byte) []byte { return pem.EncodeToMemory(&pem.Block{Type: k
 func (i *Issuer) KeyFile() []byte { return encodeKey(i.root) }
 
 // Revocations returns the counts that are stored with the key.
-func (i *Issuer) Revocations() map[string]int { return maps.Clone(i.revocations) }
+func (i *Issuer) Revocations() map[string]int {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return maps.Clone(i.revocations)
+}
 
-// StoreRevocations replaces them. It must not overlap itself or Revocations.
+// AddRevocations raises the stored counts to these, and lowers none.
+func (i *Issuer) AddRevocations(counts map[string]int) error {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	all := maps.Collect(maps.All(i.revocations))
+	for name, count := range counts {
+		all[name] = max(all[name], count)
+	}
+	return i.store(all)
+}
+
+// StoreRevocations replaces them.
 func (i *Issuer) StoreRevocations(counts map[string]int) error {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.store(counts)
+}
+
+func (i *Issuer) store(counts map[string]int) error {
 	if maps.Equal(counts, i.revocations) {
 		return nil
 	}

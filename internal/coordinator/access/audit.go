@@ -46,6 +46,12 @@ func (c *Audit) Post(user, action, detail string) {
 	})
 }
 
+// Note is Post for an action that can wait for the disk's answer, but goes ahead if the disk is full.
+func (c *Audit) Note(user, action, detail string) {
+	c.Post(user, action, detail)
+	c.DB.Settle()
+}
+
 func (c *Audit) GetAudit(_ context.Context, request api.AuditRequest) (api.AuditLog, error) {
 	log := api.AuditLog{Entries: []api.AuditEntry{}}
 	c.DB.Settle()

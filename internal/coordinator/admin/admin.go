@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -128,7 +129,13 @@ func (c *Service) Revoke(ctx context.Context, owner api.User) (api.Revocation, e
 		result.Warning, doubt = c.doubtName(owner.Name)
 	}
 	c.Hosts.AwaitApplied(ctx, c.Orders.Get().Version)
-	return result, cmp.Or(c.Audit.Write(access.CallerOf(ctx).Name, "revoke", detail), doubt)
+	c.Audit.Note(access.CallerOf(ctx).Name, "revoke", detail)
+	isOnHost := slices.ContainsFunc(c.Hosts.Connected(), func(link *hosts.Link) bool { return !link.IsSilent() })
+	isWithKey := maps.Equal(c.Tickets.Issuer.Revocations(), c.Orders.Get().Revocations)
+	if trouble := c.DB.Trouble(); trouble != nil && !isOnHost && !isWithKey {
+		return result, fmt.Errorf("the tickets have ended, but may work again after a restart, since no host has that on its disk; revoke them again once there is room: %w", trouble)
+	}
+	return result, doubt
 }
 
 // doubtName keeps a mistyped name from passing for the user who was meant. A
@@ -155,5 +162,6 @@ func (c *Service) CatchUp(ctx context.Context, request api.CatchUpRequest) (api.
 	if request.On {
 		detail = "on"
 	}
-	return api.None{}, c.Audit.Write(access.CallerOf(ctx).Name, "catch-up", detail)
+	c.Audit.Note(access.CallerOf(ctx).Name, "catch-up", detail)
+	return api.None{}, nil
 }

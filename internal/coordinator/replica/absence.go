@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 
@@ -36,8 +37,24 @@ func (m *Member) expected() []string {
 	return all
 }
 
-// excuse makes a voter absent.
+// hears reports whether another member answers this one.
+func (m *Member) hears(ctx context.Context, address string) (bool, error) {
+	_, answered := m.poll(ctx, []string{address})[address]
+	return answered, nil
+}
+
+// excuse makes a voter absent, unless the third may still hear it: those two could elect a leader if this one were lost.
 func (t *Term) excuse(address string) error {
+	ctx, cancel := context.WithTimeout(t.Ctx, 4*electionTimeout)
+	defer cancel()
+	for _, third := range t.member.Addresses() {
+		if third == address || third == t.member.config.Address {
+			continue
+		}
+		if heard, err := askHears.Call(ctx, t.member.client(third), address); heard || err != nil {
+			return err
+		}
+	}
 	slog.Warn("a coordinator stays silent, so the others no longer wait for it when they start", "address", address)
 	t.changing.Lock()
 	defer t.changing.Unlock()

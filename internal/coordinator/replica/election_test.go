@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,14 +34,6 @@ func (n *node) refuse(matches func(from, call string) bool) (stop func()) {
 		}
 		member.ServeHTTP(w, r)
 	})
-}
-
-// stallLog holds up every write to a node's log.
-func (n *node) stallLog() (release func()) {
-	held, released := make(chan struct{}), make(chan struct{})
-	n.member.Load().log.Load().db.Post(func(*store.Tx) { close(held); <-released }, func(error) {})
-	<-held
-	return sync.OnceFunc(func() { close(released) })
 }
 
 func TestTwoElectALeaderThoughOneMissedTheOthersJoin(t *testing.T) {

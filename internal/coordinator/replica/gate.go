@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -36,6 +37,7 @@ type verdict struct {
 	term    uint64
 	floor   entryID
 	members []string // none, if nobody knows any
+	voters  []string
 	awaited []string
 }
 
@@ -51,7 +53,7 @@ func judge(self string, heard map[string]standing) (v verdict) {
 			newest = s
 		}
 	}
-	v.floor, v.members = newest.Last, newest.Members
+	v.floor, v.members, v.voters = newest.Last, newest.Members, newest.Voters
 	if slices.Equal(newest.Voters, []string{self}) { // nothing has needed another's disk yet
 		return v
 	}
@@ -89,12 +91,17 @@ func (m *Member) passGate() (verdict, error) {
 			notify.Sleep(m.ctx, pollPeriod)
 		}
 		answers := m.poll(m.ctx, union(v.members, m.knownSeeds()))
+		delete(answers, m.config.Address)
 		isAbsent = isAbsent && len(answers) == 0
 		for address, a := range answers {
 			heard[address] = a.standing
 			isAbsent = isAbsent || a.Absent == m.config.Address
 		}
-		isMember = isMember || slices.Contains(judge(m.config.Address, heard).members, m.config.Address)
+		next := judge(m.config.Address, heard)
+		if m.abandonJoin(own, next, answers) {
+			break
+		}
+		isMember = isMember || slices.Contains(next.members, m.config.Address)
 		if !isMember && !isAbsent && len(heard) > 1 && polls > 0 {
 			err := m.askToJoin(v.members)
 			if rpc.CodeOf(err) == rpc.Conflict {
@@ -122,13 +129,17 @@ func (m *Member) knownSeeds() []string {
 // An answer is a member's to a poll.
 type answer struct {
 	standing
+	Address string `json:"address"` // its own, which need not be the one that reached it
+	Era     int64  `json:"era"`
+	// LeadsAlone says that it leads with no log, and so has no standing.
+	LeadsAlone bool `json:"leads_alone"`
 	// Running says that it has passed the gate, and that its disk takes writes.
 	Running bool `json:"running"`
 	// Absent is the address of the absent member, if its state names one.
 	Absent string `json:"absent,omitempty"`
 }
 
-// poll returns the answers of the other members that give one in time.
+// poll returns the answers that members of this era give in time, under their own addresses.
 func (m *Member) poll(ctx context.Context, addresses []string) map[string]answer {
 	ctx, cancel := context.WithTimeout(ctx, 2*electionTimeout)
 	defer cancel()
@@ -143,9 +154,12 @@ func (m *Member) poll(ctx context.Context, addresses []string) map[string]answer
 			a, err := askStanding.Call(ctx, m.client(address), m.config.Address)
 			mu.Lock()
 			defer mu.Unlock()
-			if err == nil {
-				answers[address] = a
-			} else if m.config.Unanswered != nil {
+			switch {
+			case err == nil && a.Era == m.era:
+				answers[cmp.Or(a.Address, address)] = a
+			case err == nil && a.Era > m.era:
+				m.giveWay(a.Era, address)
+			case m.config.Unanswered != nil:
 				m.config.Unanswered(address)
 			}
 		})
@@ -155,14 +169,21 @@ func (m *Member) poll(ctx context.Context, addresses []string) map[string]answer
 }
 
 // answerPoll also tells a member with an empty disk whom to ask.
-func (m *Member) answerPoll(_ context.Context, from string) (answer, error) {
-	m.mu.Lock()
-	m.seeds = union(m.seeds, []string{from})
-	m.mu.Unlock()
+func (m *Member) answerPoll(_ context.Context, from string) (a answer, err error) {
+	m.addSeeds(from)
 	log := m.log.Load()
-	if log == nil || log.lostMembers { // its indexes are not the group's
-		return answer{}, nil
+	a = answer{Address: m.config.Address, Era: m.era}
+	if t := m.term.Load(); log == nil || log.isSuperseded { // its indexes are not the group's
+		a.LeadsAlone = t != nil && t.raft == nil
+		return a, nil
 	}
-	s, err := log.standing(m.state.position())
-	return answer{s, m.raft.Load() != nil && !m.isSilent(), m.absent()}, err
+	a.standing, err = log.standing(m.state.position())
+	a.Running, a.Absent = m.raft.Load() != nil && !m.isSilent(), m.absent()
+	return a, err
+}
+
+func (m *Member) addSeeds(addresses ...string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.seeds = union(m.seeds, addresses)
 }

@@ -42,8 +42,8 @@ type head struct {
 type logStore struct {
 	member *Member
 	db     *store.DB
-	// lostMembers says that the log did not follow the state, which is too old to name the other members.
-	lostMembers bool
+	// isSuperseded says that the state is of an earlier era than the log, or too old to name the other members.
+	isSuperseded bool
 
 	// Raft stores a term before it takes it up, so its term cannot pass highestTerm while raising is held for reading.
 	raising     sync.RWMutex
@@ -61,29 +61,54 @@ func (m *Member) openLog() error {
 	}
 	log, at := &logStore{member: m, db: db}, m.state.position()
 	dropped, err := log.follow(at)
+	if err == nil {
+		log.isSuperseded = dropped && len(at.Members.Servers) == 1
+		err = log.settleEra()
+	}
 	if err != nil {
 		return errors.Join(err, db.Close())
 	}
-	log.lostMembers = dropped && len(at.Members.Servers) == 1
 	m.log.Store(log)
 	return nil
 }
 
+// settleEra gives the log and its member the later of their eras.
+func (l *logStore) settleEra() error {
+	var era int64
+	m := l.member
+	err := l.db.View(func(tx *store.Tx) {
+		era = Era(tx)
+		m.addSeeds(storedSeeds.At(tx, seedsKey)...)
+	})
+	switch {
+	case err != nil:
+	case era < m.era:
+		err = eras.Save(l.db, eraKey, m.era)
+	case era > m.era:
+		m.era, l.isSuperseded = era, m.state.position().Index > 0
+	}
+	return err
+}
+
 // follow empties a log that does not lead on from a state.
 func (l *logStore) follow(at position) (dropped bool, err error) {
-	err = l.db.View(func(tx *store.Tx) {
-		applied, found := logHeads.Get(tx, at.Index)
-		first := firstIndex(tx)
-		dropped = first != 0 && first != at.Index+1 && (!found || applied.Term != at.Term)
-	})
+	err = l.db.View(func(tx *store.Tx) { dropped = !leadsOn(tx, at) })
 	if err != nil || !dropped {
 		return false, err
 	}
-	return true, l.member.write(l.db, func(tx *store.Tx) {
-		logEntries.Drop(tx)
-		logHeads.Drop(tx)
-		logSize.Drop(tx)
-	})
+	return true, l.member.write(l.db, dropEntries)
+}
+
+func leadsOn(log *store.Tx, from position) bool {
+	applied, found := logHeads.Get(log, from.Index)
+	first := firstIndex(log)
+	return first == 0 || first == from.Index+1 || found && applied.Term == from.Term
+}
+
+func dropEntries(tx *store.Tx) {
+	logEntries.Drop(tx)
+	logHeads.Drop(tx)
+	logSize.Drop(tx)
 }
 
 func firstIndex(tx *store.Tx) uint64 {

@@ -12,9 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,7 +22,6 @@ import (
 
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
-	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/base/store"
 )
 
@@ -57,6 +53,8 @@ type Config struct {
 	Guard rpc.Guard
 	// Unanswered, if set, is told of a member that has not answered.
 	Unanswered func(address string)
+	// IsPaused, if set, reports whether the end of a term would end a pause. A lone member then waits with starting or ending its log.
+	IsPaused func() bool
 	// LogBytes is how much of the log is kept once it has been applied. Zero is the default.
 	LogBytes int
 }
@@ -71,6 +69,7 @@ type Member struct {
 	Changed notify.Signal
 
 	config Config
+	era    int64           // fixed once the member is open
 	ctx    context.Context // ends when the member must stop, and has the cause
 	stop   context.CancelCauseFunc
 	state  *state
@@ -101,17 +100,11 @@ func Open(config Config) (*Member, error) {
 	m := &Member{Guard: config.Guard, config: config, clients: map[route]*rpc.Client{}, seeds: config.Seeds}
 	m.ctx, m.stop = context.WithCancelCause(context.Background())
 	m.state = &state{member: m, db: config.State}
-	err := m.state.load()
-	if err != nil {
-		return nil, errors.Join(err, config.State.Close())
+	era, err := store.Read(config.State, Era)
+	m.era, err = era, cmp.Or(err, m.state.load())
+	if err == nil {
+		err = m.findPlace()
 	}
-	_, err = os.Stat(config.LogPath)
-	at := m.state.position()
-	isJoining := at.Index == 0 && len(config.Seeds) > 0
-	if errors.Is(err, fs.ErrNotExist) && len(at.Members.Servers) <= 1 && !isJoining {
-		return m, nil
-	}
-	err = m.openLog()
 	if err != nil {
 		return nil, errors.Join(err, m.state.close())
 	}
@@ -121,7 +114,6 @@ func Open(config Config) (*Member, error) {
 // Run takes part in the group until ctx ends, and calls lead for each of this member's terms.
 // The call must return once its term has ended, and may end it by returning. An error ends Run.
 func (m *Member) Run(ctx context.Context, lead func(*Term) error) error {
-	defer m.close()
 	defer context.AfterFunc(ctx, func() { m.stopAfterTerm(ctx) })()
 	var err error
 	if m.IsAlone() {
@@ -130,11 +122,13 @@ func (m *Member) Run(ctx context.Context, lead func(*Term) error) error {
 	if err == nil && ctx.Err() == nil && m.ctx.Err() == nil {
 		err = m.runInGroup(ctx, lead)
 	}
-	switch cause := context.Cause(m.ctx); {
+	cause := context.Cause(m.ctx)
+	m.close()
+	switch why, isSuperseded := errors.AsType[supersession](cause); {
 	case ctx.Err() != nil:
 		return nil
-	case errors.Is(cause, errSuperseded):
-		return m.setStateAside()
+	case isSuperseded:
+		return m.setStateAside(why)
 	case m.state.file().IsDamaged() || errors.Is(cause, store.ErrDamaged):
 		return ErrReopen
 	default:
@@ -169,26 +163,12 @@ func (m *Member) close() {
 	}
 }
 
-var errSuperseded = errors.New("this coordinator's disk is from before the others joined")
-
-// setStateAside is for a state that has gone its own way, and whose indexes say nothing about the group's log.
-func (m *Member) setStateAside() error {
-	path := m.state.file().Path()
-	aside := path + ".superseded-" + time.Now().UTC().Format("20060102T150405.000000")
-	slog.Error("setting the state aside, and taking the other coordinators'", "why", errSuperseded, "kept", aside)
-	err := m.openLog() // first, so that no later start takes the empty state for a new fleet's
-	if err == nil {
-		err = statefile.Rename(path, aside)
-	}
-	return cmp.Or(err, ErrReopen)
-}
-
-// IsAlone reports whether the member has never had company, and so keeps no log.
+// IsAlone reports whether the member is the only one, and so keeps no log.
 func (m *Member) IsAlone() bool { return m.log.Load() == nil }
 
 func (m *Member) runInGroup(ctx context.Context, lead func(*Term) error) error {
-	if m.log.Load().lostMembers {
-		m.stop(errSuperseded)
+	if m.log.Load().isSuperseded {
+		m.giveWay(m.era)
 		return nil
 	}
 	passed, err := m.passGate()
@@ -214,15 +194,6 @@ func (m *Member) runInGroup(ctx context.Context, lead func(*Term) error) error {
 		err := m.leadGroup(r, lead)
 		if err != nil {
 			return err
-		}
-	}
-}
-
-// pollWhileLeaderless does a leader's part in telling a member with an empty disk where the others are.
-func (m *Member) pollWhileLeaderless() {
-	for notify.Sleep(m.ctx, electionTimeout); m.ctx.Err() == nil; notify.Sleep(m.ctx, electionTimeout) {
-		if m.Leader() == "" {
-			m.poll(m.ctx, m.Addresses())
 		}
 	}
 }
@@ -315,7 +286,7 @@ func (m *Member) clientOn(r route) *rpc.Client {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.clients[r] == nil {
-		m.clients[r] = m.config.Dial(r.address)
+		m.clients[r] = m.dial(r.address)
 	}
 	return m.clients[r]
 }

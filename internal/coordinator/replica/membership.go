@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -26,7 +28,7 @@ func (m *Member) askToJoin(members []string) error {
 		return rpc.Errorf(rpc.Invalid, "the fleet's coordinators are %s, and %s is not one; to add it, use --join with a ticket from `lull invite --coordinator`",
 			strings.Join(members, ", "), m.config.Address)
 	}
-	for _, address := range union(members, m.config.Seeds) {
+	for _, address := range union(members, m.knownSeeds()) {
 		ctx, cancel := context.WithTimeout(m.ctx, 2*electionTimeout)
 		_, err := admit.Call(ctx, m.client(address), m.config.Address)
 		cancel()
@@ -36,6 +38,42 @@ func (m *Member) askToJoin(members []string) error {
 	}
 	return nil
 }
+
+// pollWhileLeaderless does a leader's part in telling a member with an empty disk where the others are.
+// It also asks for a place again, if the leader has dropped this member while it was joining.
+func (m *Member) pollWhileLeaderless() {
+	for notify.Sleep(m.ctx, electionTimeout); m.ctx.Err() == nil; notify.Sleep(m.ctx, electionTimeout) {
+		if m.Leader() != "" {
+			continue
+		}
+		self, answers := m.config.Address, m.poll(m.ctx, union(m.expected(), m.knownSeeds()))
+		own, err := m.log.Load().standing(m.state.position())
+		heard, isAbsent := map[string]standing{self: own}, false
+		for address, a := range answers {
+			heard[address], isAbsent = a.standing, isAbsent || a.Absent == self
+		}
+		v := judge(self, heard)
+		if err != nil || len(heard) == 1 || isAbsent || m.Leader() != "" || m.abandonJoin(own, v, answers) || slices.Contains(v.members, self) {
+			continue
+		}
+		if err := m.askToJoin(v.members); rpc.CodeOf(err) == rpc.Invalid {
+			m.stop(err)
+		}
+	}
+}
+
+// abandonJoin stops a member that has a part of a log, but no vote, if its leader has gone on alone since. It then joins with an empty disk.
+func (m *Member) abandonJoin(own standing, v verdict, answers map[string]answer) (abandoned bool) {
+	for address, a := range answers {
+		if a.LeadsAlone && own.Last.Index > 0 && !slices.Contains(v.voters, m.config.Address) {
+			m.giveWay(m.era, address)
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Member) isPaused() bool { return m.config.IsPaused != nil && m.config.IsPaused() }
 
 // admit adds a member, which has no vote until it has caught up.
 func (m *Member) admit(ctx context.Context, address string) (api.None, error) {
@@ -54,19 +92,33 @@ func (m *Member) admit(ctx context.Context, address string) (api.None, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*electionTimeout)
 	defer cancel()
-	if _, err := askStanding.Call(ctx, m.client(address), m.config.Address); err != nil {
+	a, err := askStanding.Call(ctx, m.client(address), m.config.Address)
+	if err == nil && cmp.Or(a.Address, address) != address {
+		err = fmt.Errorf("from there, that address leads to the coordinator %s", a.Address)
+	}
+	if err != nil {
 		return api.None{}, rpc.Errorf(rpc.Invalid, "the leading coordinator cannot reach this one at %s (%v); check --listen and --advertise", address, err)
 	}
 	if t.raft == nil {
-		slog.Info("a second coordinator is joining, so this one starts the replicated log", "address", address)
-		m.hasCompany.Store(true)
-		t.end()
-		return api.None{}, errNotLeading
+		return api.None{}, t.makeRoom(address, a)
 	}
 	slog.Info("a coordinator is joining", "address", address)
 	return api.None{}, t.await(func() error {
 		return t.raft.AddNonvoter(raft.ServerID(address), raft.ServerAddress(address), 0, 0).Error()
 	})
+}
+
+// makeRoom ends a lone term, so that the next one has a log. The newcomer asks again.
+func (t *Term) makeRoom(address string, newcomer answer) error {
+	if t.member.isPaused() {
+		return rpc.Errorf(rpc.Conflict, "the fleet is paused, and its second coordinator joins once it runs again")
+	}
+	if newcomer.Last.Index == 0 { // see abandonJoin
+		slog.Info("a second coordinator is joining, so this one starts the replicated log", "address", address)
+		t.member.hasCompany.Store(true)
+		t.end()
+	}
+	return errNotLeading
 }
 
 // refuseFourth has a newcomer wait if a member is not ready, since one that stays silent loses its place after absenceLimit.
@@ -85,7 +137,7 @@ func (m *Member) refuseFourth(members []string) error {
 // watchMembers polls the others. It gives a vote to one that has caught up, and takes it from one that stays silent.
 func (t *Term) watchMembers() {
 	m := t.member
-	lastHeard := map[string]time.Time{}
+	lastHeard, lastCompany := map[string]time.Time{}, time.Now()
 	m.setAnswers(nil)
 	for ; t.Ctx.Err() == nil; notify.SleepToBeat(t.Ctx, pollPeriod) {
 		members, wanted := m.configuration(), m.state.position().Index
@@ -95,6 +147,14 @@ func (t *Term) watchMembers() {
 			_ = t.endAbsence(absent) // it fails only with the term
 		} else if isBack {
 			_, _ = m.admit(t.Ctx, absent) // or else at the next poll
+		}
+		if len(answers) > 0 {
+			lastCompany = time.Now()
+		}
+		if len(m.expected()) == 1 && time.Since(lastCompany) > joinLimit && !m.isPaused() {
+			slog.Info("no other coordinator has joined, so this one goes on without the replicated log")
+			t.DB.Settle()
+			m.stop(ErrReopen)
 		}
 		for _, server := range members.Servers {
 			address := string(server.Address)
@@ -106,7 +166,7 @@ func (t *Term) watchMembers() {
 			answers[address] = a
 			switch {
 			case isFull && time.Since(lastHeard[address]) > absenceLimit:
-				_ = t.excuse(address) // it fails only with the term
+				_ = t.excuse(address) // or else after another absenceLimit
 				delete(lastHeard, address)
 			case server.Suffrage == raft.Voter:
 			case a.Running:

@@ -107,15 +107,27 @@ func alonePosition(last position, address string) position {
 	return position{next, raft.Configuration{Servers: []raft.Server{only}}, next.Index}
 }
 
-// Detach makes a copy of a member's state, such as a backup, that of a lone member.
-func Detach(tx *store.Tx) {
-	at := positions.At(tx, positionKey)
-	at.Members = raft.Configuration{}
-	absences.Delete(tx, absentKey)
-	positions.Put(tx, positionKey, at)
-}
-
 var errStale = errors.New("the entry was made in an earlier term")
+
+// advance moves a position past the next entry, and returns that entry's writes.
+func (p *position) advance(entry *raft.Log) (store.Writes, error) {
+	p.entryID = entryID{entry.Term, entry.Index}
+	if entry.Type == raft.LogConfiguration {
+		p.Members, p.MembersIndex = raft.DecodeConfiguration(entry.Data), entry.Index
+	}
+	if entry.Type != raft.LogCommand {
+		return nil, nil
+	}
+	var c command
+	err := commands.Unmarshal(entry.Data, &c)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("cannot read entry %d of the log, so this lull may be older than the leader's: %w", entry.Index, err)
+	case c.Term != entry.Term:
+		return nil, errStale
+	}
+	return c.Writes, nil
+}
 
 // Apply is ApplyBatch for one entry.
 func (s *state) Apply(entry *raft.Log) any { return s.ApplyBatch([]*raft.Log{entry})[0] }
@@ -131,21 +143,11 @@ func (s *state) ApplyBatch(entries []*raft.Log) []any {
 		if entry.Index <= at.Index { // a copy of the leader's file has overtaken it
 			continue
 		}
-		at.entryID = entryID{entry.Term, entry.Index}
-		if entry.Type == raft.LogConfiguration {
-			at.Members, at.MembersIndex = raft.DecodeConfiguration(entry.Data), entry.Index
-			continue
+		more, err := at.advance(entry)
+		if err != nil && !errors.Is(err, errStale) {
+			s.member.stop(err)
 		}
-		var c command
-		err := commands.Unmarshal(entry.Data, &c)
-		switch {
-		case err != nil:
-			s.member.stop(fmt.Errorf("cannot read entry %d of the log, so this lull may be older than the leader's: %w", entry.Index, err))
-		case c.Term != entry.Term:
-			results[i] = errStale
-		default:
-			writes = append(writes, c.Writes...)
-		}
+		results[i], writes = err, append(writes, more...)
 	}
 	err := s.member.write(db, func(tx *store.Tx) {
 		writes.Apply(tx)

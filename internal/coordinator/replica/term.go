@@ -89,21 +89,6 @@ func (t *Term) serve(lead func(*Term) error) error {
 	return err
 }
 
-// leadAlone returns at shutdown, or with a log, once another member has asked to join.
-func (m *Member) leadAlone(ctx context.Context, lead func(*Term) error) error {
-	for !m.hasCompany.Load() {
-		err := m.newTerm(nil).serve(lead)
-		if err != nil || ctx.Err() != nil || m.ctx.Err() != nil {
-			return err
-		}
-	}
-	err := m.state.writeAlone(func(*store.Tx) {}) // Raft begins from this position
-	if err != nil {
-		return err
-	}
-	return m.openLog()
-}
-
 func (m *Member) leadGroup(r *running, lead func(*Term) error) error {
 	t := m.newTerm(r)
 	t.number = r.CurrentTerm()
@@ -242,12 +227,16 @@ func (m *Member) Leader() string {
 // Number rises from one leader to the next.
 func (t *Term) Number() uint64 { return t.number }
 
-// Problem says why this member does not lead.
+// Problem says why this member does not lead. A lone one that is starting has none.
 func (m *Member) Problem() string {
 	m.mu.Lock()
 	awaited := m.awaited
 	m.mu.Unlock()
 	switch leader := m.Leader(); {
+	case m.IsAlone() && len(awaited) > 0:
+		return fmt.Sprintf("its home may be a copy of that of %s, for which it waits; if that coordinator has only moved here, start it once without its ticket", awaited[0])
+	case m.IsAlone():
+		return ""
 	case m.disk.overdue.Load() > 0:
 		return "its disk does not take writes"
 	case leader == m.config.Address:

@@ -27,6 +27,7 @@ const (
 // The calls between members.
 var (
 	askStanding   = rpc.NewMethod[string, answer]("members/standing")
+	askHears      = rpc.NewMethod[string, bool]("members/hears")
 	admit         = rpc.NewMethod[string, api.None]("members/admit")
 	appendEntries = rpc.NewMethod[*raft.AppendEntriesRequest, raft.AppendEntriesResponse]("members/append")
 	requestVote   = rpc.NewMethod[*raft.RequestVoteRequest, raft.RequestVoteResponse]("members/vote")
@@ -38,13 +39,14 @@ var (
 // Register serves the other members' calls on mux.
 func (m *Member) Register(mux *http.ServeMux) {
 	const small = 4 << 10
-	askStanding.Handle(mux, small, m.Guard, m.answerPoll)
-	admit.Handle(mux, small, m.Guard, m.admit)
-	appendEntries.Handle(mux, maxCallBytes, m.Guard, m.takeEntries)
-	requestVote.Handle(mux, small, m.Guard, serve[*raft.RequestVoteRequest, raft.RequestVoteResponse](m))
-	preVote.Handle(mux, small, m.Guard, serve[*raft.RequestPreVoteRequest, raft.RequestPreVoteResponse](m))
-	takeOver.Handle(mux, small, m.Guard, serve[*raft.TimeoutNowRequest, raft.TimeoutNowResponse](m))
-	sendPart.Handle(mux, 2*partBytes, m.Guard, m.takePart)
+	askStanding.Handle(mux, small, m.guardAnyEra, m.answerPoll)
+	askHears.Handle(mux, small, m.guardEra, m.hears)
+	admit.Handle(mux, small, m.guardEra, m.admit)
+	appendEntries.Handle(mux, maxCallBytes, m.guardRaft, serve[*raft.AppendEntriesRequest, raft.AppendEntriesResponse](m))
+	requestVote.Handle(mux, small, m.guardRaft, serve[*raft.RequestVoteRequest, raft.RequestVoteResponse](m))
+	preVote.Handle(mux, small, m.guardRaft, serve[*raft.RequestPreVoteRequest, raft.RequestPreVoteResponse](m))
+	takeOver.Handle(mux, small, m.guardRaft, serve[*raft.TimeoutNowRequest, raft.TimeoutNowResponse](m))
+	sendPart.Handle(mux, 2*partBytes, m.guardRaft, m.takePart)
 }
 
 var (
@@ -143,6 +145,9 @@ func isHeartbeat(request any) bool {
 }
 
 func receive[Reply any](ctx context.Context, m *Member, request any, data io.Reader) (reply Reply, err error) {
+	if m.IsAlone() {
+		m.yieldToGroup(request)
+	}
 	r := m.raft.Load()
 	if r == nil {
 		return reply, errSilent
@@ -156,13 +161,6 @@ func receive[Reply any](ctx context.Context, m *Member, request any, data io.Rea
 
 func serve[Request, Reply any](m *Member) func(context.Context, Request) (Reply, error) {
 	return func(ctx context.Context, request Request) (Reply, error) { return receive[Reply](ctx, m, request, nil) }
-}
-
-func (m *Member) takeEntries(ctx context.Context, request *raft.AppendEntriesRequest) (raft.AppendEntriesResponse, error) {
-	if m.IsAlone() { // and yet another leads a group that it is in
-		m.stop(errSuperseded)
-	}
-	return receive[raft.AppendEntriesResponse](ctx, m, request, nil)
 }
 
 func send[Request, Reply any](t *transport, method rpc.Method[Request, Reply], to raft.ServerAddress, timeout time.Duration, request Request, reply *Reply) error {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -58,10 +59,7 @@ func (b *Backups) Read(ctx context.Context, id string) (api.BackupPart, error) {
 		if b.LacksFiles() {
 			return api.BackupPart{}, rpc.Errorf(rpc.Conflict, "the leader is still fetching snapshots or binaries from the other coordinators; try again once `lull status` calls it ready")
 		}
-		err := b.Audit.Write(access.CallerOf(ctx).Name, "backup", "")
-		if err != nil {
-			return api.BackupPart{}, err
-		}
+		b.Audit.Note(access.CallerOf(ctx).Name, "backup", "")
 		id = b.begin()
 	}
 	found, ok := b.open.Load(id)
@@ -100,7 +98,7 @@ func (b *Backups) write(to io.Writer, id string) error {
 		a.add(b.Home.CoordinatorDB(), size, a.at, bytes.WriteTo)
 	})
 	for _, folder := range folders(b.Home) {
-		err = cmp.Or(err, a.err, filepath.WalkDir(folder, a.addFile))
+		err = cmp.Or(err, a.err, a.addTree(folder))
 	}
 	if err = cmp.Or(err, a.err); err != nil {
 		return err
@@ -133,12 +131,24 @@ func (a *archive) addBytes(path string, data []byte) {
 	})
 }
 
-func (a *archive) addFile(path string, entry fs.DirEntry, err error) error {
-	if err == nil && entry.Type().IsRegular() {
+// addTree adds a file or a folder. It follows links, as the coordinator does, and fails at whatever it cannot copy.
+func (a *archive) addTree(path string) error {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+	case info.Mode().IsRegular():
 		err = a.copyFile(path)
+	case info.IsDir():
+		var names []string
+		names, err = contents(path)
+		for _, name := range names {
+			err = cmp.Or(err, a.addTree(filepath.Join(path, name)))
+		}
+	default:
+		err = fmt.Errorf("%s is neither a file nor a folder", path)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if _, missing := os.Lstat(path); errors.Is(missing, fs.ErrNotExist) { // it has been discarded, or was never needed
+		return a.err
 	}
 	return cmp.Or(err, a.err)
 }

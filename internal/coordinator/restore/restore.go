@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,8 +14,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/home"
@@ -25,8 +25,8 @@ import (
 )
 
 // FromBackup makes a home that of a lone coordinator with a backup's contents. The caller has the home's present database open,
-// and must open it anew. What the home had is moved into a folder there. A home that has gone on from this backup stays as it is.
-func FromBackup(ctx context.Context, h home.Home, present *store.DB, path string, migration store.Migration) error {
+// and must open it anew. What the home had is moved into a folder there. askWhere returns more addresses at which the fleet may still run.
+func FromBackup(ctx context.Context, h home.Home, present *store.DB, path string, migration store.Migration, askWhere func() []string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -43,32 +43,48 @@ func FromBackup(ctx context.Context, h home.Home, present *store.DB, path string
 		return fmt.Errorf("%s is not a file from this release's `lull backup`, or is damaged", path)
 	}
 	id, err := io.ReadAll(io.LimitReader(entries, 100))
-	isDone, readErr := store.Read(present, func(tx *store.Tx) bool { return facts.At(tx, backupKey) == string(id) && Outdated(tx) == "" })
-	if err = cmp.Or(err, readErr); err != nil {
-		return err
-	}
-	if isDone {
-		slog.Info("this home has already been restored from that backup, and has gone on since")
-		return nil
-	}
-
-	err = refuseSplit(ctx, h)
 	if err != nil {
 		return err
 	}
-	staged := home.Home(h.Path("restoring"))
-	defer os.RemoveAll(string(staged))
-	err = cmp.Or(os.RemoveAll(string(staged)), unpack(entries, staged))
+	if isDone, err := isRestart(h, present, string(id)); isDone || err != nil {
+		return err
+	}
+	era, err := store.Read(present, replica.Era)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unstage(h) }() // or else the next restore does
+	staged, err := stage(h)
+	if err == nil {
+		err = unpack(entries, staged)
+	}
 	if err == nil {
 		_, err = io.Copy(io.Discard, unpacked) // the checksum is at the end
 	}
 	if err == nil {
-		err = prepare(staged, string(id), first.ModTime, migration)
+		err = prepare(staged, string(id), first.ModTime, era, migration)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot restore %s, so nothing has changed: %w", path, err)
 	}
+	err = cmp.Or(refuseSplit(ctx, h, staged.Identity(), askWhere()), keepRevocations(h, staged))
+	if err != nil {
+		return err
+	}
 	return takePlace(staged, h)
+}
+
+// keepRevocations gives a backup's key the revocations that a home has stored with the same key since.
+func keepRevocations(h, staged home.Home) error {
+	if _, err := os.Stat(h.Identity()); err != nil {
+		return nil
+	}
+	present, damage := ticket.OpenIssuer(h.Identity())
+	restored, err := ticket.OpenIssuer(staged.Identity())
+	if err != nil || damage != nil || present.Identity.Fingerprint != restored.Identity.Fingerprint {
+		return err
+	}
+	return restored.AddRevocations(present.Revocations())
 }
 
 func unpack(entries *tar.Reader, into home.Home) error {
@@ -107,7 +123,7 @@ func unpackFile(from io.Reader, path string, changed time.Time) error {
 	return draft.Commit(path)
 }
 
-func prepare(staged home.Home, id string, taken time.Time, migration store.Migration) error {
+func prepare(staged home.Home, id string, taken time.Time, lastEra int64, migration store.Migration) error {
 	_, keyErr := os.Stat(staged.Identity())
 	_, dbErr := os.Stat(staged.CoordinatorDB())
 	if keyErr != nil || dbErr != nil {
@@ -123,50 +139,41 @@ func prepare(staged home.Home, id string, taken time.Time, migration store.Migra
 	}
 	defer db.Close()
 	gap := fmt.Sprintf("the coordinator was restored at %s, so what happened since its backup of %s may be missing", timeText(time.Now()), timeText(taken))
-	return cmp.Or(goOnAlone(db, "restore", gap), facts.Save(db, backupKey, id))
+	return cmp.Or(goOnAlone(db, func(*store.Tx) {}, lastEra, "restore", gap), facts.Save(db, backupKey, id))
 }
 
-func goOnAlone(db *store.DB, action, gap string) error {
-	var blank error
-	err := db.Update(func(tx *store.Tx) {
-		orders := intents.Stored(tx)
-		if orders.Fleet == "" {
-			blank = errors.New("the database is empty or damaged")
-			return
-		}
-		replica.Detach(tx)
-		beginEra(tx, orders, action, gap)
+var errBlank = errors.New("the database is empty or damaged")
+
+// goOnAlone begins an era, in the same transaction as catchUp.
+func goOnAlone(db *store.DB, catchUp func(*store.Tx), lastEra int64, action, gap string) error {
+	orders, err := store.Read(db, intents.Stored)
+	if err != nil || orders.Fleet == "" {
+		return cmp.Or(err, errBlank)
+	}
+	return db.Update(func(tx *store.Tx) {
+		catchUp(tx)
+		replica.Detach(tx, lastEra)
+		beginEra(tx, intents.Stored(tx), action, gap)
 	})
-	return cmp.Or(err, blank)
 }
 
-// takePlace moves the database out first and in last. A home that is left between the two answers nothing, and can be restored again.
-func takePlace(staged, h home.Home) error {
-	aside := h.Path("before-restore-" + time.Now().UTC().Format("20060102T150405.000000"))
-	err := statefile.MakeFolder(aside)
-	move := func(path, into string) {
-		if _, missing := os.Lstat(path); err == nil && !errors.Is(missing, fs.ErrNotExist) {
-			err = statefile.Rename(path, filepath.Join(into, filepath.Base(path)))
-		}
+// refuseSplit keeps a coordinator from beginning an era while the others work, since they would all give way to it.
+func refuseSplit(ctx context.Context, h home.Home, keyPath string, others []string) error {
+	if _, err := os.Stat(keyPath); err != nil {
+		return err
 	}
-	for _, path := range append([]string{h.CoordinatorDB(), h.CoordinatorLog(), h.KnownCoordinators(), h.Identity()}, folders(h)...) {
-		move(path, aside)
+	issuer, err := ticket.OpenIssuer(keyPath)
+	if err != nil {
+		return err
 	}
-	for _, path := range append(folders(staged), staged.Identity(), staged.CoordinatorDB()) {
-		move(path, string(h))
+	if _, noLog := os.Stat(h.CoordinatorLog()); noLog == nil {
+		others = append(others, h.Coordinators(issuer.Identity.Fingerprint)...)
 	}
-	if err == nil {
-		slog.Info("restored the backup; remove what the home had before, once you no longer need it", "kept", aside)
-	}
-	return err
-}
-
-// refuseSplit keeps one of several coordinators from leading a fleet of its own while the others work.
-func refuseSplit(ctx context.Context, h home.Home) error {
-	client, err := h.Client()
-	if _, noLog := os.Stat(h.CoordinatorLog()); err != nil || noLog != nil {
+	if len(others) == 0 {
 		return nil
 	}
+	own := issuer.Issue("", ticket.Claim{User: api.User{Name: access.Administrator, Role: api.RoleAdmin}})
+	client := rpc.NewGroupClient(others, nil, own.Coordinator, own.Secret, nil)
 	defer client.Close()
 	_, err = api.WhoAmI.Call(ctx, client, api.None{})
 	if err == nil {
@@ -177,15 +184,19 @@ func refuseSplit(ctx context.Context, h home.Home) error {
 
 // Alone makes one of several coordinators a lone one, with what its own disk has. It does nothing to a lone one.
 func Alone(ctx context.Context, h home.Home, db *store.DB) error {
-	_, err := os.Stat(h.CoordinatorLog())
-	if err != nil {
-		return nil
+	isMember, err := store.Read(db, replica.NamesOthers)
+	if _, noLog := os.Stat(h.CoordinatorLog()); err != nil || noLog != nil && !isMember {
+		return err
 	}
-	err = refuseSplit(ctx, h)
+	err = refuseSplit(ctx, h, h.Identity(), nil)
 	if err != nil {
 		return err
 	}
-	err = goOnAlone(db, "alone", fmt.Sprintf("a coordinator went on without the others at %s, so whatever only they had is missing", timeText(time.Now())))
+	catchUp, err := replica.Unapplied(db, h.CoordinatorLog())
+	if err != nil {
+		return err
+	}
+	err = goOnAlone(db, catchUp, 0, "alone", fmt.Sprintf("a coordinator went on without the others at %s, so whatever only they had is missing", timeText(time.Now())))
 	if err != nil {
 		return err
 	}

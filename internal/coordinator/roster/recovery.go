@@ -124,6 +124,7 @@ func (r *Roster) vet(request hostapi.JoinRequest) error {
 	r.Change(func(orders *hostapi.Orders) {
 		switch {
 		case theirs.Commit.Era < orders.Commit.Era || theirs.Commit == (hostapi.Commit{}): // its commits prove nothing
+			orders.Roster = withLaterHosts(orders.Roster, theirs.Roster, request.Name)
 			*orders = orders.WithLimitsOf(theirs)
 		case theirs.Changed > orders.Changed: // they were in force while the disk was full
 			*orders = theirs.WithLimitsOf(*orders)
@@ -134,6 +135,18 @@ func (r *Roster) vet(request hostapi.JoinRequest) error {
 	}
 	r.config.Recoveries.called.Store(true)
 	return nil
+}
+
+// withLaterHosts adds to a restored roster the hosts that joined after its backup, as a caller knows them. They may still serve.
+func withLaterHosts(restored, later hostapi.Registry[hostapi.Member], caller string) hostapi.Registry[hostapi.Member] {
+	all := restored
+	for _, id := range later.IDs() {
+		if member := later.ByID[id]; !restored.Knows(id) && member.Name != caller && hostID(restored, member.Name) == 0 {
+			all = all.With(id, member)
+		}
+	}
+	all.LastID = restored.LastID // some of those ids may have been given out apart
+	return all
 }
 
 // vetForeign keeps a host from dropping its breakpoints and hits, unless it has been moved from another fleet on purpose.
