@@ -132,6 +132,15 @@ func HoldEnd(path string) (end time.Time, err error) {
 	return end, err
 }
 
+// IsStill is Peek for whether the clock stands still.
+func IsStill(path string) (isStill bool) {
+	_ = visitAs(path, os.O_RDONLY, unix.MAP_PRIVATE, func(p *Page) { // a page that cannot be read holds nothing
+		_, held := p.Now()
+		isStill = held || p.Curve().RateAt(p.Real()) == 0
+	})
+	return isStill
+}
+
 func visit(path string, read func(*Page)) error {
 	return visitAs(path, os.O_RDWR, unix.MAP_SHARED, read) // whoever first reads a held clock notes when
 }
@@ -212,6 +221,9 @@ func (p *Page) Close() error {
 // Path returns the name of the page's file.
 func (p *Page) Path() string { return p.file.Name() }
 
+// OpenPath returns a name by which other processes can open the page while the caller lives, even if it has been removed.
+func (p *Page) OpenPath() string { return proc.Path(os.Getpid(), fmt.Sprint("fd/", p.file.Fd())) }
+
 // Real returns the host's real time.
 func (p *Page) Real() int64 { return p.real() }
 
@@ -278,6 +290,9 @@ func (p *Page) valueAt(control uint64, real int64) (fleet int64, isHeld bool) {
 		atomic.CompareAndSwapInt64(&s.heldAt, unset, real)
 	}
 	until := atomic.LoadInt64(&s.holdUntil)
+	if p.mem.mayPin != 0 && until != atomic.LoadInt64(&s.pinned) { // the processes were thawed without us, and one has read the clock
+		p.pinned = false
+	}
 	if p.pinned {
 		real = min(real, until-1)
 	} else if real >= until && until == atomic.LoadInt64(&s.pinned) { // as the stub does

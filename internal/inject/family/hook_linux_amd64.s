@@ -61,6 +61,7 @@
 
 #define S_IFMT     0xF000
 #define S_IFIFO    0x1000
+#define S_IFDIR    0x4000
 #define S_IFREG    0x8000
 #define S_IXUGO    0x49
 #define STAT_BYTES 144
@@ -621,12 +622,14 @@ done:
 	ADDQ $8, R8
 	RET
 
-// closeEarly closes the sockets, files and pipes that the exec is about to, or what the parent has closed would stay open while the child waits.
-// It keeps executable files, since one may be the program, and the failure pipe of the room at BX.
+// closeEarly closes the sockets, files, folders and pipes that the exec is about to, or what the parent has closed would stay open while the child waits.
+// It keeps the failure pipe of the room at BX. If the path at R9 may name a descriptor, it also keeps folders and executable files.
 // It destroys AX, BX, CX, DX, SI, DI, R8, R9 and R11.
 TEXT closeEarly<>(SB), BARE, $0
 	PUSHQ R10
 	PUSHQ R12
+	PUSHQ R13
+	MOVL  (R9), R13 // the path's first bytes
 	MOVQ  BX, R12
 	SUBQ  $STAT_BYTES, SP
 	PUSHQ $4 // the length of an option, and above it the option
@@ -663,6 +666,15 @@ next:
 	JNE  found
 	MOVL STAT_MODE(SI), AX
 	ANDL $(S_IFMT|S_IXUGO), AX
+	CMPL R13, $0x6f72702f // "/pro"
+	JEQ  plain
+	CMPL R13, $0x7665642f // "/dev"
+	JEQ  plain
+	ANDL $S_IFMT, AX
+	CMPL AX, $S_IFDIR
+	JEQ  close
+
+plain:
 	CMPL AX, $S_IFREG
 	JEQ  close
 	CMPL AX, $S_IFIFO
@@ -703,6 +715,7 @@ free:
 done:
 	POPQ AX
 	ADDQ $STAT_BYTES, SP
+	POPQ R13
 	POPQ R12
 	POPQ R10
 	RET
@@ -725,7 +738,7 @@ search:
 	PUSHQ AX; PUSHQ R8; PUSHQ R9; PUSHQ DI; PUSHQ SI; PUSHQ DX; PUSHQ BX
 	MOVQ  R11, BX
 	LEAQ  room_arguments(BX), R8
-	LEAQ  const_roomBytes(BX), R9
+	LEAQ  (const_roomBytes-4)(BX), R9 // closeEarly reads four bytes of the path
 	MOVQ  SI, DX
 	CALL  copyList<>(SB)
 	MOVQ  R8, R11

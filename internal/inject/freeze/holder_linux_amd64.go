@@ -226,7 +226,7 @@ func (s *service) KeepPause(Request, *bool) error {
 	s.holder.mu.Lock()
 	defer s.holder.mu.Unlock()
 	s.holder.paused, s.holder.loose = true, nil
-	s.lapse.Reset(lapseLimit)
+	s.lapse.Reset(0)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/family"
 	"lull.example/lull/internal/inject/sandbox"
 	"lull.example/lull/internal/inject/x86"
@@ -111,8 +112,8 @@ func endSlice(tid int, regs *unix.PtraceRegs) bool {
 	return err == nil
 }
 
-// Rouse makes a frozen Go process read the clock as soon as it runs, even if the caller has died.
-// In one that is idle, it ends the sleep of the runtime's monitor.
+// Rouse makes a frozen process read the clock as soon as it runs, even if the caller has died.
+// It ends the sleep of Go's monitor, or the slice of a wait in the C library.
 func (f *Freezer) Rouse(pid int) {
 	if f.holder != nil {
 		_ = f.holder.call("Rouse", nil, pid) // see Lost
@@ -130,6 +131,37 @@ func (f *Freezer) Rouse(pid int) {
 				return unix.PtraceSetRegs(th.tid, &regs)
 			}
 		}
+		for _, th := range p.threads {
+			if cutSleep(th.tid) {
+				break
+			}
+		}
 		return nil
 	})
+}
+
+// cutSleep makes a thread that waits in the C library's hook find that its slice is over.
+func cutSleep(tid int) bool {
+	var regs unix.PtraceRegs
+	var mark uint64
+	if unix.PtraceGetRegs(tid, &regs) != nil || !slices.Contains([]uint64{restartCall, restartUnlessHandled, restartBlock}, regs.Rax) ||
+		proc.Peek(tid, regs.Rip, &mark) != nil || mark != x86.SliceMark {
+		return false
+	}
+	var call uint64 // after an earlier stop, the thread's own is restart_syscall
+	if proc.Peek(tid, regs.Rbp+x86.SliceCallAt, &call) != nil {
+		return false
+	}
+	switch call {
+	case unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP, unix.SYS_POLL, unix.SYS_PPOLL:
+		regs.Rax = 0
+	case unix.SYS_FUTEX:
+		regs.Rax = ^uint64(unix.ETIMEDOUT - 1)
+	case unix.SYS_SELECT, unix.SYS_PSELECT6: // the kernel must clear their sets
+		_, err := unix.PtracePokeData(tid, uintptr(regs.R8), make([]byte, binary.Size(unix.Timespec{})))
+		return err == nil
+	default: // endSlice has ended most others
+		return false
+	}
+	return unix.PtraceSetRegs(tid, &regs) == nil
 }

@@ -172,12 +172,13 @@ TEXT store<>(SB), BARE, $0
 
 // slice turns the fleet time in AX, at the rate in DX, into a real time to wait.
 // A slow clock may speed up at any moment, so it does not lengthen the wait.
+// One at full rate may begin to catch up, by less than a sixteenth.
 TEXT slice<>(SB), BARE, $0
 	TESTQ AX, AX
 	JLE   due
 	MOVQ  $const_fullRate, CX
 	CMPQ  DX, CX
-	JEQ   done
+	JEQ   full
 	JCS   slow
 	SHRQ  $1, AX
 
@@ -190,6 +191,14 @@ slow:
 	CMOVQLT CX, AX
 
 done:
+	RET
+
+full:
+	CMPQ AX, $const_longestWhole
+	JLE  done
+	MOVQ AX, CX
+	SHRQ $4, CX
+	SUBQ CX, AX
 	RET
 
 due:
@@ -224,6 +233,7 @@ DATA ·linked+routines_ticks(SB)/8, $ticks<>(SB)
 DATA ·linked+routines_uptime(SB)/8, $uptime<>(SB)
 DATA ·linked+routines_closeTimer(SB)/8, $closeTimer<>(SB)
 DATA ·linked+routines_leaveTimers(SB)/8, $leaveTimers<>(SB)
+DATA ·linked+routines_overrun(SB)/8, $overrun<>(SB)
 DATA ·linked+routines_exec(SB)/8, $exec<>(SB)
 DATA ·linked+routines_unmap(SB)/8, $unmap<>(SB)
 DATA ·linked+routines_advise(SB)/8, $advise<>(SB)

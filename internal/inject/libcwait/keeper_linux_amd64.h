@@ -146,6 +146,8 @@ once:
 deliver:
 	MOVQ R12, AX
 	SHRQ $32, AX
+	CMPL AX, $const_posixTimer
+	JEQ  signal
 	CMPL AX, $const_fdTimer
 	JNE  arm
 
@@ -170,6 +172,10 @@ count:
 	TESTQ AX, AX
 	JNE   arm // a kernel without CONFIG_CHECKPOINT_RESTORE
 	RET
+
+signal:
+	CALL settleOverruns<>(SB)
+	ADDQ R8, timer_unread(R13)
 
 arm:
 	MOVL $1, AX

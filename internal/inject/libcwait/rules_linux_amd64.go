@@ -2,6 +2,7 @@ package libcwait
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -44,7 +45,7 @@ type routines struct {
 	sleep, futex, futexVector                                *byte
 	create, remove, set, get, alarm, inherit, changeIdentity *byte
 	clockTime, dayTime, seconds, adjust, ticks, uptime       *byte
-	closeTimer, leaveTimers, exec, unmap, advise             *byte
+	closeTimer, leaveTimers, overrun, exec, unmap, advise    *byte
 	filter, alone, setAction, end                            *byte
 }
 
@@ -87,6 +88,7 @@ var rules = func() (table [callCount]rule) {
 	timer(unix.SYS_TIMER_DELETE, linked.remove, posixTimer, timespecUnit, 0)
 	timer(unix.SYS_TIMER_SETTIME, linked.set, posixTimer, timespecUnit, 2)
 	timer(unix.SYS_TIMER_GETTIME, linked.get, posixTimer, timespecUnit, 0)
+	timer(unix.SYS_TIMER_GETOVERRUN, linked.overrun, posixTimer, timespecUnit, 0)
 	timer(unix.SYS_TIMERFD_CREATE, linked.create, fdTimer, timespecUnit, 0)
 	timer(unix.SYS_TIMERFD_SETTIME, linked.set, fdTimer, timespecUnit, 2)
 	timer(unix.SYS_TIMERFD_GETTIME, linked.get, fdTimer, timespecUnit, 0)
@@ -124,7 +126,9 @@ const (
 	// off its full rate, and while it stands; a wait can end that much late.
 	shortestSlice = int64(100 * time.Microsecond)
 	standingSlice = int64(2 * time.Millisecond)
-	mostSeconds   = 1 << 32 // longer times would overflow
+	// longestWhole is the longest wait that is not cut at full rate. A catch-up makes it up to 2 ms late.
+	longestWhole = int64(50 * time.Millisecond)
+	mostSeconds  = 1 << 32 // longer times would overflow
 	// A deadline past this is a date. No host has been up for 30 years.
 	earliestDate = 1e9 * second
 
@@ -167,6 +171,8 @@ type frame struct {
 	halfway          int64  // through a slice of semtimedop, in real time
 }
 
+var _ [x86.SliceCallAt]byte = [unsafe.Offsetof(frame{}.number)]byte{}
+
 // inherited is in the page below the timerTable, which a fork keeps.
 //
 //nolint:unused // the assembly uses its offsets
@@ -195,5 +201,7 @@ type timer struct {
 	clock    int64
 	deadline int64 // on that clock; 0 is disarmed
 	interval int64
-	unread   uint64 // expirations that a timerfd has been given since it was last read
+	unread   uint64 // expirations that a timerfd has been given since it was last read, or a POSIX timer since its signal was last taken
+	signal   uint64 // a POSIX timer's, as a set; empty if its being pending says nothing of this timer
+	overruns uint64 // of the signal that was last taken
 }

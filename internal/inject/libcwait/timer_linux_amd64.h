@@ -66,6 +66,9 @@ note:
 	MOVQ  R12, timer_key(R13)
 	MOVQ  AX, timer_clock(R13)
 	MOVQ  $0, timer_deadline(R13)
+	CMPB  rule_timer(BX), $const_posixTimer
+	JNE   leave
+	CALL  noteSignal<>(SB)
 
 leave:
 	CALL leave<>(SB)
@@ -271,6 +274,8 @@ disarm:
 	MOVQ  R12, timer_key(R13)
 	MOVQ  frame_interval(BP), AX
 	MOVQ  AX, timer_interval(R13)
+	MOVQ  $0, timer_unread(R13)
+	MOVQ  $0, timer_overruns(R13)
 	MOVQ  $0, timer_deadline(R13)
 	MOVQ  frame_value(BP), R15
 	TESTQ R15, R15
@@ -512,3 +517,4 @@ done:
 	RET
 
 #include "keeper_linux_amd64.h"
+#include "overrun_linux_amd64.h"

@@ -36,3 +36,6 @@ func Between(first, end *byte) []byte {
 // SliceMark is an instruction that does nothing. After a SYSCALL, it says that the code looks at
 // the clock if the call times out, and that a timeout which is given by address is in its own memory.
 const SliceMark = 0x6c6c756c_00841f0f // NOPL "lull"(AX)(AX*1)
+
+// SliceCallAt is where a thread at a SliceMark has its call's number, from BP.
+const SliceCallAt = 96

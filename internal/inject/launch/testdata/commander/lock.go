@@ -33,3 +33,19 @@ func relock(path string) {
 	fmt.Println(err)
 	fmt.Println(<-done)
 }
+
+// relockExisting is relock for a folder or a program, and a command that is named by its path.
+func relockExisting(path string) {
+	bufio.NewScanner(os.Stdin).Scan()
+	locked, _ := os.Open(path)
+	_ = syscall.Flock(int(locked.Fd()), syscall.LOCK_EX)
+	done := make(chan error)
+	go func() { done <- exec.Command("/bin/true").Run() }()
+	for waitingChildren() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	locked.Close()
+	again, _ := os.Open(path)
+	fmt.Println(syscall.Flock(int(again.Fd()), syscall.LOCK_EX|syscall.LOCK_NB))
+	fmt.Println(<-done)
+}

@@ -1,0 +1,11 @@
+# A POSIX timer reported no overruns
+
+Found by a model tester of the known bugs. A C program counted 20 of 200 ticks, with no pause.
+
+**Cause.** The hook fires the kernel's timer once for each expiration, so the kernel counts none.
+
+**Fix.** The hook counts the expirations that come while the signal is pending, and answers `timer_getoverrun`. It cannot do so for a signal that goes to one thread or that timers share, nor fill in `si_overrun`.
+
+**Cost.** One more system call for each expiration.
+
+**Test.** `TestAPOSIXTimerCountsItsOverruns`.
