@@ -28,6 +28,7 @@ var quick = []string{
 	"TestHostBesideTheCoordinatorCanBeReached", "TestHostThatBeginsToRefuseIsKept", "TestIdleHostThatEveryoneRefusesStartsNothing",
 	"TestHostWhoseLiveServiceRefusesIsKept", "TestFirstServiceAfterARebootHasTheFleetsClock", "TestMemberOnACutHostStartsArmed",
 	"TestAStopThatALostHostEndsIsKept", "TestAPauseOutlastsAHostThatThePlatformCallsGone", "TestAHostWhoseAddressIsReusedIsDropped", "TestAHostThatIsDestroyedInAnOutageIsDropped/gone-check",
+	"TestAnotherMachineGetsABusyHostsNameOnlyOnceThatHasLeft", "TestAHostThatServesInALaterBootIsKept", "TestAHostThatIsDestroyedAsItJoinsLeaves", "TestAnIdleHostThatIsLostWithTheLeaderLeaves",
 }
 
 func TestMain(m *testing.M) { rig.Main(m) }

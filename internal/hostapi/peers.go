@@ -22,7 +22,8 @@ var (
 type Question struct {
 	Fleet   string         `json:"fleet"`
 	ID      int            `json:"id"`
-	Address netip.AddrPort `json:"address"` // as the roster has it
+	Address netip.AddrPort `json:"address"`       // as the roster has it
+	Boot    Boot           `json:"boot,omitzero"` // the present one, if the roster has another
 	Stamp   uint64         `json:"stamp"`
 	// Hurried says that a command waits for the answer, so a stalled coordinator must not delay it.
 	Hurried bool `json:"hurried,omitempty"`

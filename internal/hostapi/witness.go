@@ -49,3 +49,12 @@ const (
 	NoneAnswers    Testimony = "none answers"
 	SomeRefuse     Testimony = "some refuse" // and the rest do not answer
 )
+
+// MayServe reports whether the host had services, or would start one with nobody's leave.
+func (i Inventory) MayServe() bool {
+	return len(i.Processes) > 0 || i.Vitals == nil || i.Vitals.Forks || !i.Vitals.Waits
+}
+
+// Dismiss comes before the host with an id is dropped on its platform's word. For a while, the callee lets
+// that host start no service. It returns the Boot of that host's last Question.
+var Dismiss = rpc.NewMethod[int, Boot]("agent/dismiss")

@@ -48,11 +48,16 @@ type Host interface {
 
 // A Circle is a host among its peers. It is safe for concurrent use.
 type Circle struct {
+	// Boot is the host's. Set it before any call.
+	Boot hostapi.Boot
+
 	host Host
 
-	mu    sync.Mutex
-	pass  credentials
-	asked map[netip.AddrPort]time.Time // when each other host last did
+	mu        sync.Mutex
+	pass      credentials
+	asked     map[netip.AddrPort]time.Time // when each other host last did
+	boots     map[int]reboot               // by id
+	dismissed map[int]time.Time            // until when each counts as dropped
 
 	mute sync.Map // the addresses of hosts that let a hurried question time out, and have not answered since
 }
@@ -69,7 +74,9 @@ func (c credentials) dial(peer netip.AddrPort) *rpc.Client {
 }
 
 // New returns a host's circle.
-func New(host Host) *Circle { return &Circle{host: host, asked: map[netip.AddrPort]time.Time{}} }
+func New(host Host) *Circle {
+	return &Circle{host: host, asked: map[netip.AddrPort]time.Time{}, boots: map[int]reboot{}, dismissed: map[int]time.Time{}}
+}
 
 func (c *Circle) credentials() (credentials, error) {
 	_, key := c.host.Place()
@@ -142,7 +149,28 @@ func (c *Circle) answer(ctx context.Context, question hostapi.Question) (word ho
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.asked, func(_ netip.AddrPort, at time.Time) bool { return time.Since(at) > remembered })
 	c.asked[question.Address] = time.Now()
+	if question.Boot.ID != "" {
+		c.boots[question.ID] = reboot{orders.Roster.ByID[question.ID].Boot, question.Boot}
+	}
+	word.Dropped = word.Dropped || time.Now().Before(c.dismissed[question.ID])
 	return word, nil
+}
+
+// A reboot is one that the coordinator has not heard of, for as long as the roster has the boot before it.
+type reboot struct{ from, to hostapi.Boot }
+
+// dismissedFor is time enough for the roster to arrive that no longer has the host.
+const dismissedFor = 10 * time.Second
+
+// Dismiss answers hostapi.Dismiss.
+func (c *Circle) Dismiss(_ context.Context, id int) (hostapi.Boot, error) {
+	roster := c.host.Orders().Roster
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.boots, func(id int, r reboot) bool { return roster.ByID[id].Boot != r.from })
+	maps.DeleteFunc(c.dismissed, func(_ int, until time.Time) bool { return time.Now().After(until) })
+	c.dismissed[id] = time.Now().Add(dismissedFor)
+	return c.boots[id].to, nil
 }
 
 // remembered is far longer than a host stays on the roster with no session and no inquest.
@@ -222,7 +250,11 @@ func (c *Circle) Poll(ctx context.Context, first bool) (poll Poll) {
 func (c *Circle) question() (hostapi.Question, []netip.AddrPort) {
 	id, _ := c.host.Place()
 	orders := c.host.Orders()
-	return hostapi.Question{Fleet: orders.Fleet, ID: id, Address: orders.Roster.ByID[id].Address, Stamp: hostapi.Stamp(orders.Intents)}, Others(orders, id)
+	question := hostapi.Question{Fleet: orders.Fleet, ID: id, Address: orders.Roster.ByID[id].Address, Stamp: hostapi.Stamp(orders.Intents)}
+	if c.Boot != orders.Roster.ByID[id].Boot {
+		question.Boot = c.Boot
+	}
+	return question, Others(orders, id)
 }
 
 // A reading is a peer's clock, as in a Poll.

@@ -162,7 +162,8 @@ func (s *Session) IsCurrent() bool {
 }
 
 // thisBoot leaves out what it cannot read. Many containers have no machine id.
-func thisBoot() hostapi.Boot {
+// ThisBoot is the machine's present one.
+func ThisBoot() hostapi.Boot {
 	machine, _ := os.ReadFile("/etc/machine-id")
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return hostapi.Boot{Machine: strings.TrimSpace(string(machine)), ID: strings.TrimSpace(string(boot))}

@@ -174,7 +174,7 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 		Protocol: hostapi.Protocol, Version: version.String(),
 		Name: name, AnyName: s.config.Name == "", Hostname: machine,
 		PID: os.Getpid(), Address: s.address(), Fingerprint: s.Identity.Fingerprint, Session: secret,
-		Boot: thisBoot(), Memory: s.config.Host.Memory(), Advertised: s.config.Advertise != "",
+		Boot: ThisBoot(), Memory: s.config.Host.Memory(), Advertised: s.config.Advertise != "",
 		Site: s.enrolment.site, Orders: orders, Commit: old.Commit, Inventory: s.config.Host.Inventory(), Backups: s.Backups.Names(),
 	})
 	if err != nil {

@@ -35,6 +35,7 @@ type Link struct {
 	cancel    context.CancelFunc
 	version   atomic.Uint64                                    // of the orders that the agent has applied
 	intents   atomic.Pointer[hostapi.Registry[hostapi.Intent]] // of that version, or else as it joined with them
+	peers     atomic.Pointer[hostapi.Registry[hostapi.Member]]
 	changed   notify.Signal
 	caughtUp  atomic.Bool               // the coordinator has every hit that the agent kept for it
 	lingering atomic.Bool               // the agent has made the call whose end ends the session
@@ -68,6 +69,17 @@ func (l *Link) has(id int, intent hostapi.Intent) bool {
 	theirs, found := l.intents.Load().ByID[id]
 	return found && theirs.Revision >= intent.Revision && theirs.Expires.Equal(intent.Expires)
 }
+
+// Peers returns the ids on the last roster that the agent is known to have had.
+func (l *Link) Peers() []int {
+	if roster := l.peers.Load(); roster != nil {
+		return roster.IDs()
+	}
+	return nil
+}
+
+// SetRoster notes that the agent has a roster.
+func (l *Link) SetRoster(roster hostapi.Registry[hostapi.Member]) { l.peers.Store(&roster) }
 
 // End ends the session.
 func (l *Link) End() {

@@ -19,6 +19,7 @@ const leastWitnesses = 2
 // A Witness is another host, whose agent answers.
 type Witness struct {
 	Name    string
+	ID      int
 	Machine string
 	Ask     func(context.Context, hostapi.WitnessRequest) (hostapi.Testimony, error)
 }
@@ -28,6 +29,8 @@ type Inquest struct {
 	Machine   string
 	Address   netip.AddrPort
 	Inventory hostapi.Inventory // its last
+	// Peers has the ids on its own copy of the roster, if that is known. Half of those can let it start a service.
+	Peers []int
 	// TrustSilence takes a host for gone that nobody can reach, though it had services.
 	TrustSilence bool
 	// AddressReused says that another host has its address now.
@@ -63,7 +66,7 @@ func (q *Inquest) Hold(ctx context.Context, witnesses []Witness, hosts int) (gon
 		return false, doubt
 	}
 	// An idle host starts a service only if another answers it, which a witness would remember.
-	most, everyOther := len(witnesses) >= leastWitnesses && 2*len(witnesses) > hosts, len(witnesses) >= hosts-1
+	most, everyOther := len(witnesses) >= leastWitnesses && 2*len(witnesses) > hosts && q.hasMostPeers(witnesses), len(witnesses) >= hosts-1
 	if !most && (found != hostapi.AllRefuse || !everyOther) {
 		return false, "too few hosts are left to tell it from a split network"
 	}
@@ -119,7 +122,16 @@ func (q *Inquest) doubt(w Witness, found hostapi.Testimony, err error) string {
 	return ""
 }
 
-// mayServe reports whether the host had services, or would start one with nobody's leave.
-func (q *Inquest) mayServe() bool {
-	return len(q.Inventory.Processes) > 0 || q.Inventory.Vitals.Forks || !q.Inventory.Vitals.Waits
+// hasMostPeers reports whether some witness must be among any hosts that have let the silent one start a service.
+func (q *Inquest) hasMostPeers(witnesses []Witness) bool {
+	count := 0
+	for _, w := range witnesses {
+		if slices.Contains(q.Peers, w.ID) {
+			count++
+		}
+	}
+	return q.TrustSilence || q.Peers == nil || 2*count > len(q.Peers)
 }
+
+// mayServe allows for a host that has found itself alone since its last inventory.
+func (q *Inquest) mayServe() bool { return q.Inventory.MayServe() || len(q.Peers) == 1 }

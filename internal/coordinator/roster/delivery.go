@@ -46,6 +46,7 @@ func (r *Roster) deliver(link *hosts.Link, have *intents.Orders) {
 			continue
 		}
 		have, sendAll = want, false
+		link.SetRoster(want.Roster)
 		r.config.Hosts.Applied(link, want.Version, want.Intents, inventory)
 	}
 }
@@ -78,7 +79,11 @@ func (r *Roster) applyRequest(have, orders *intents.Orders, whole bool) hostapi.
 // CatchUp gives an agent the breakpoints without waiting for their delivery, which may be blocked.
 func (r *Roster) CatchUp(ctx context.Context, stamp uint64) (newer *hostapi.Registry[hostapi.Intent], err error) {
 	orders := r.config.Orders.Get()
-	if _, err = r.calling(ctx); err != nil {
+	link, err := r.calling(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.stir(link.ID); err != nil {
 		return nil, err
 	}
 	if hostapi.Stamp(orders.Intents) != stamp {

@@ -74,7 +74,7 @@ func (r *Roster) askPlatform(ctx context.Context, s silence) {
 	}
 	var lastAnswer string
 	for ctx.Err() == nil {
-		err := r.config.GoneCheck(ctx, s.member)
+		err := r.checkEnded(ctx, s)
 		if err == nil && r.drop(s, "--gone-check says that its boot has ended", true) {
 			return
 		}
@@ -92,21 +92,19 @@ func (r *Roster) askPlatform(ctx context.Context, s silence) {
 
 func (r *Roster) askWitnesses(ctx context.Context, s silence) {
 	q := inquest.Inquest{Address: s.member.Address, TrustSilence: r.config.UnreachableIsGone}
-	q.Inventory.Vitals = new(hostapi.Vitals) // of a host that may have any services
 	switch {
 	case s.link != nil:
 		q.Machine = s.link.Site.Machine
 		defer s.link.SetDoubt("")
-	case !q.TrustSilence:
+	case !q.TrustSilence && r.lastWordOf(s.id, nil).at.IsZero():
 		return
 	}
 	for notify.Sleep(ctx, inquestPause); ctx.Err() == nil; notify.Sleep(ctx, inquestPause) {
-		if s.link != nil {
-			q.Inventory = r.config.Hosts.InventoryOf(s.link)
-		}
+		word := r.lastWordOf(s.id, s.link)
+		q.Inventory, q.Peers = word.inventory, word.peers
 		answering := r.answering()
 		q.AddressReused = slices.ContainsFunc(answering, func(other *hosts.Link) bool { return r.hasAddressOf(other, s.member) })
-		gone, why := q.Hold(ctx, r.witnesses(answering, s), len(r.config.Orders.Get().Roster.ByID))
+		gone, why := q.Hold(ctx, r.witnesses(answering, word.at), len(r.config.Orders.Get().Roster.ByID))
 		switch {
 		case s.link == nil:
 			if gone && r.drop(s, why, false) {
@@ -147,17 +145,17 @@ func (r *Roster) answering() []*hosts.Link {
 }
 
 // witnesses returns some hosts as witnesses, in a random order.
-func (r *Roster) witnesses(links []*hosts.Link, sought silence) (witnesses []inquest.Witness) {
+func (r *Roster) witnesses(links []*hosts.Link, lastHeard time.Time) (witnesses []inquest.Witness) {
 	for _, link := range links {
 		ask := func(ctx context.Context, request hostapi.WitnessRequest) (hostapi.Testimony, error) {
 			ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 			defer cancel()
-			if sought.link != nil && (!request.AddressReused || !r.config.UnreachableIsGone) { // or else the witness would recall the other host's questions
-				request.Unheard = sought.link.Unheard()
+			if !lastHeard.IsZero() && (!request.AddressReused || !r.config.UnreachableIsGone) { // or else the witness would recall the other host's questions
+				request.Unheard = time.Since(lastHeard)
 			}
 			return hostapi.Witness.Call(ctx, link.Client, request)
 		}
-		witnesses = append(witnesses, inquest.Witness{Name: link.Name, Machine: link.Site.Machine, Ask: ask})
+		witnesses = append(witnesses, inquest.Witness{ID: link.ID, Name: link.Name, Machine: link.Site.Machine, Ask: ask})
 	}
 	rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
 	return witnesses

@@ -54,6 +54,7 @@ func (r *Roster) Join(ctx context.Context, request hostapi.JoinRequest) (hostapi
 		link.End()
 		return hostapi.Welcome{}, err
 	}
+	link.SetRoster(orders.Roster)
 	go r.deliver(link, orders)
 	r.config.HostsChanged()
 	slog.Info("host joined", "host", link.Name, "address", address)
@@ -90,7 +91,7 @@ func (r *Roster) agentAddress(advertised, from string) (netip.AddrPort, error) {
 
 // enroll puts a host on the roster and begins its session.
 func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) (*hosts.Link, error) {
-	name, rival, err := r.chooseName(ctx, request)
+	name, rival, err := r.chooseName(ctx, request, address)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +127,7 @@ func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, addres
 
 // chooseName returns a host's name, and the session that it replaces, if any. An agent may be a
 // host's next one, even with an empty disk, or another machine's with a copy of that disk or the same hostname.
-func (r *Roster) chooseName(ctx context.Context, request hostapi.JoinRequest) (string, *hosts.Link, error) {
+func (r *Roster) chooseName(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) (string, *hosts.Link, error) {
 	for _, link := range r.config.Hosts.Latest() {
 		if request.AnyName && link.Site == request.Site && !r.isAnother(ctx, link, request) {
 			return link.Name, link, nil
@@ -146,16 +147,38 @@ func (r *Roster) chooseName(ctx context.Context, request hostapi.JoinRequest) (s
 			rival = cmp.Or(r.config.Hosts.Successor(ctx, rival), rival) // its agent may be only restarting
 		}
 		switch {
-		case rival == nil:
-			return name, nil, nil
-		case request.AnyName && rival.Site.Machine == request.Site.Machine && rival.Site != request.Site: // two homes side by side
-		case !r.isAnother(ctx, rival, request):
+		case rival != nil && request.AnyName && rival.Site.Machine == request.Site.Machine && rival.Site != request.Site: // two homes side by side
+		case rival != nil && r.isAnother(ctx, rival, request):
+			if !request.AnyName {
+				return "", nil, rpc.Errorf(rpc.Invalid, "another agent is already called %q; choose another name with --name", name)
+			}
+		case id == 0 || r.isSameMachine(ctx, id, request, address) || !r.hadServices(id, rival):
 			return name, rival, nil
-		case !request.AnyName:
-			return "", nil, rpc.Errorf(rpc.Invalid, "another agent is already called %q; choose another name with --name", name)
+		case !request.AnyName: // the agent keeps trying, and has the name once that host has left
+			return "", nil, rpc.Errorf(rpc.Conflict,
+				"another machine is called %q, and may still run services; if it is gone run `lull forget %s`, or else choose another name with --name", name, name)
 		}
 	}
 	return "", nil, ctx.Err()
+}
+
+// isSameMachine reports whether an agent is where a host was. It then has that host's services, or a reboot has ended them.
+func (r *Roster) isSameMachine(ctx context.Context, id int, request hostapi.JoinRequest, address netip.AddrPort) bool {
+	old := r.config.Orders.Get().Roster.ByID[id]
+	from, _ := netip.ParseAddrPort(r.config.Caller(ctx).From) // the zero address is no loopback
+	switch {
+	case old.Boot.ID == "" || old.Boot.ID == request.Boot.ID: // an earlier release stored no boot
+		return true
+	case from.Addr().IsLoopback() && old.Boot.Machine == request.Boot.Machine: // it is beside the coordinator, whatever their address is now
+		return true
+	}
+	return old.Address == address || old.Address.Addr() == address.Addr() && !request.Advertised
+}
+
+// hadServices reports whether a host was not known to be idle when it was last heard.
+func (r *Roster) hadServices(id int, link *hosts.Link) bool {
+	word := r.lastWordOf(id, link)
+	return word.at.IsZero() || len(word.inventory.Processes) > 0 || word.inventory.Vitals != nil && word.inventory.Vitals.Forks
 }
 
 // isAnother reports whether a session is that of a living agent other than the one that asks to join.

@@ -97,6 +97,7 @@ type Roster struct {
 	config    Config
 	began     time.Time
 	graceEnds time.Time      // of the wait for hosts that an old roster may lack, if it has none
+	idle      sync.Map       // of *idleRecord, by id
 	refusals  rate.Sometimes // logs hosts of another protocol or fleet
 
 	// Lock order: naming, enrolling, and then those of the orders, the hosts and the clock, one at a time.
@@ -121,6 +122,7 @@ func (r *Roster) Run(ctx context.Context) {
 	var recovering sync.WaitGroup
 	defer recovering.Wait()
 	recovering.Go(func() { r.recover(ctx) })
+	recovering.Go(func() { r.storeIdleHosts(ctx) })
 	r.dropGoneHosts(ctx)
 }
 
@@ -157,6 +159,7 @@ func (r *Roster) change(edit func(*hostapi.Orders)) (before, after *intents.Orde
 	}
 	for id, member := range before.Roster.ByID {
 		if _, stays := after.Roster.ByID[id]; !stays {
+			r.forgetIdleness(id)
 			r.config.Clock.Forget(hostapi.ClockID(id))
 			r.config.Hosts.Remove(id)
 			r.config.Hits.Forget(member.Name)
