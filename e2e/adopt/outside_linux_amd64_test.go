@@ -49,12 +49,10 @@ func TestProbeWaitsForAPortThatWasTakenBetweenAgents(t *testing.T) {
 	r.start(nil, "--probe", taken+"=http://"+address+"/now", "--probe", spared+"=http://"+address+"/now", "--", service(), address)
 	rig.Until(t, "the probes pass", func() bool { return get(taken, "/") == "OK\n" && get(spared, "/") == "OK\n" })
 
-	watchdog := r.host.Pid // it would start the next agent at once
-	rig.Halt(t, watchdog)
-	rig.Check(t, unix.Kill(rig.Must(r.host.AgentPID(t.Context())), unix.SIGKILL))
+	r.host.Crash()
 	var squatter net.Listener
 	rig.Until(t, "the port is free", func() bool { squatter, _ = net.Listen("tcp", taken); return squatter != nil })
-	rig.Check(t, unix.Kill(watchdog, unix.SIGCONT))
+	rig.Check(t, r.host.Restart())
 	rig.Until(t, "the next agent complains", func() bool {
 		return strings.Contains(string(rig.Must(os.ReadFile(filepath.Join(r.Dir, r.host.Name+".log")))), "address already in use")
 	})

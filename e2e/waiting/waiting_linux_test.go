@@ -99,7 +99,7 @@ func (r relays) wantStop(reply <-chan string) {
 func (r relays) wantFree() {
 	r.T.Helper()
 	status := rig.Ask[api.Status](r.ada, "status")
-	brakes := slices.ContainsFunc(status.Costs, func(c api.Cost) bool { return c.Kind == api.CauseBrake })
+	brakes := slices.ContainsFunc(status.Costs, func(c api.Cost) bool { return c.Kind == api.CauseBrake && c.Now })
 	waits := slices.ContainsFunc(status.Costs, func(c api.Cost) bool { return c.Kind == api.CauseWaiting && c.Now })
 	if waits || status.Clock.Engaged && !brakes || status.Clock.StopsOff != "" {
 		r.T.Errorf("the clock is %+v, and the costs are %+v", status.Clock, status.Costs)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"lull.example/lull/internal/agent/admission"
 	"lull.example/lull/internal/agent/members"
@@ -67,16 +66,12 @@ func (a *admitHost) Learn(intents hostapi.Registry[hostapi.Intent]) {
 	a.arming.Learn(a.orders.Get().Fleet, intents)
 }
 
-func (a *admitHost) SetClock(lead *int64, repaid int64) (set bool) {
+func (a *admitHost) SetClock(lead, repaid int64) (set bool) {
 	a.members.Edit(func(list []*members.Member) []*members.Member { // which keeps both a member and the pacer from starting
 		if set = a.clock.Load() == nil && len(a.members.Living()) == 0; !set {
 			return list
 		}
-		if lead != nil {
-			a.page.Set(a.page.Real() + *lead)
-		} else {
-			a.page.Set(time.Now().UnixNano())
-		}
+		a.page.Set(a.page.Real() + lead)
 		set = a.page.SetRepaid(repaid) == nil
 		a.clockSet.Store(set)
 		return list
@@ -110,8 +105,3 @@ func (a memberClock) Running() bool {
 }
 
 func (a memberClock) AwaitTurn(ctx context.Context) error { return a.awaitTurnToStart(ctx) }
-
-func (a memberClock) IsPaused() bool {
-	_, held := a.page.Now()
-	return held || a.page.Curve().RateAt(a.page.Real()) == 0
-}

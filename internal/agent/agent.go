@@ -22,6 +22,7 @@ import (
 	"lull.example/lull/internal/agent/pause"
 	"lull.example/lull/internal/agent/peers"
 	"lull.example/lull/internal/agent/plans"
+	"lull.example/lull/internal/agent/probe"
 	"lull.example/lull/internal/agent/processes"
 	"lull.example/lull/internal/agent/session"
 	"lull.example/lull/internal/agent/step"
@@ -50,6 +51,8 @@ type Config struct {
 	SnapshotMemory int    // the most that it lends to snapshots at a time
 	// Hold, if set, has the watchdog keep the files of a folder that has been removed.
 	Hold func(members.RunDir) `json:"-"`
+	// Probes leads to the watchdog, which answers them.
+	Probes *probe.Client `json:"-"`
 }
 
 // Ways for an agent to end that are not failures.
@@ -165,6 +168,7 @@ func (a *agent) open() (err error) {
 	}
 	admitting := &admitHost{agent: a}
 	a.peers = peers.New(admitting)
+	a.peers.Boot = session.ThisBoot()
 	a.session.Identity.Shared = a.peers.Identity
 	if err := a.openPasses(); err != nil {
 		return err
@@ -191,7 +195,7 @@ func (a *agent) open() (err error) {
 	a.processes, err = processes.Open(processes.Config{
 		Ctx: a.ctx, Home: a.config.Home, Users: a.config.Users, PodDir: a.config.PodDir, Dir: a.dir, Members: &a.members, Clock: memberClock{a.host},
 		Page: a.page, Counters: a.counts.Counters(), Freezer: a.freezer, Orders: a.orders, Arming: a.arming, GuardWorked: a.governor.Overlook,
-		Gate: admission.New(admitting, a.peers.Poll), Pauses: a.pauses, Uplink: &a.uplink, Session: a.session, Peers: a.peers,
+		Gate: admission.New(admitting, a.peers.Poll), Pauses: a.pauses, Uplink: &a.uplink, Session: a.session, Peers: a.peers, Probes: a.config.Probes,
 	})
 	if err != nil {
 		return err
@@ -245,7 +249,7 @@ func (a *agent) signOff(cause error) {
 		defer cancel()
 		a.counts.Flush(giving)
 	}
-	if count := len(a.members.Living()); count > 0 {
+	if count := a.processes.StopAdmitting(); count > 0 {
 		slog.Warn("services still run here, so stops stay off until the agent returns or the host is forgotten", "processes", count)
 		return
 	}

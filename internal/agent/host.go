@@ -54,6 +54,7 @@ type host struct {
 	counts    *counts.Table
 	losses    *losses.Table
 	arming    *arming.Armer
+	trapBrake trapBrake
 	binaries  *binaries.Keeper
 	outbox    *outbox.Outbox
 	governor  *governor.Governor

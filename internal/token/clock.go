@@ -15,3 +15,8 @@ type Clock = abi.LullClock
 func ConnectClock(mem io.WriterAt, core uint64, clock Clock) error {
 	return binary.Write(io.NewOffsetWriter(mem, int64(core)+int64(unsafe.Offsetof(abi.LullCore{}.Clock))), binary.LittleEndian, clock)
 }
+
+// ConnectFilters tells a process where to see which system calls it must not make. Call it at the exec stop.
+func ConnectFilters(mem io.WriterAt, core, forbidden uint64) error {
+	return writeWord(mem, core+uint64(unsafe.Offsetof(abi.LullCore{}.Forbidden)), forbidden)
+}

@@ -23,8 +23,6 @@ const (
 	None Clock = iota
 	Own
 	Peers
-	// Wall is for a fleet in which no host has a clock, since nothing runs.
-	Wall
 )
 
 // DecideAlone says whether a service may start, and if not why. It is not sure if the other hosts must be asked.
@@ -46,8 +44,8 @@ func Decide(s Standing, others peers.Poll) (clock Clock, why string) {
 		return clock, why
 	}
 	switch {
-	case others.Others == 0 && s.Expected && !s.HasClock:
-		return None, "the coordinator does not answer yet"
+	case others.Others == 0 && !s.HasClock: // hosts may have joined while this one was down
+		return None, "the coordinator does not answer, and this host knows no other that could give it the fleet's clock"
 	case others.Others == 0:
 		return Own, ""
 	case others.Dropped:
@@ -62,8 +60,6 @@ func Decide(s Standing, others peers.Poll) (clock Clock, why string) {
 		return Peers, ""
 	case others.HasClock:
 		return None, "the coordinator does not answer, and no near host has a steady clock"
-	case others.Answers == others.Others && !s.Expected:
-		return Wall, ""
 	}
 	return None, "neither the coordinator nor any host with the fleet's clock answers"
 }

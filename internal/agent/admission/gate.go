@@ -35,8 +35,8 @@ type Host interface {
 	Confirm(context.Context) bool
 	// Learn merges another host's breakpoints into this one's.
 	Learn(hostapi.Registry[hostapi.Intent])
-	// SetClock steps an unused clock to some time after the host's real time, or to its wall clock for nil. It may refuse.
-	SetClock(lead *int64, repaid int64) bool
+	// SetClock steps an unused clock to some time after the host's real time. It may refuse.
+	SetClock(lead, repaid int64) bool
 	// AwaitChange returns when there is a new session, or its clock has come.
 	AwaitChange(context.Context)
 }
@@ -90,7 +90,7 @@ func (g *Gate) settleClock(ctx context.Context) (why string) {
 		others = g.ask(ctx, true)
 	}
 	clock, why := Decide(s, others)
-	if clock == Peers && !g.host.SetClock(&others.Lead, others.Repaid) || clock == Wall && !g.host.SetClock(nil, 0) {
+	if clock == Peers && !g.host.SetClock(others.Lead, others.Repaid) {
 		return "the coordinator has yet to send the fleet's clock"
 	}
 	return why

@@ -24,10 +24,8 @@ func (h *fakeHost) Confirm(context.Context) bool           { return h.joined }
 func (h *fakeHost) AwaitChange(ctx context.Context)        { <-ctx.Done() }
 func (h *fakeHost) Learn(hostapi.Registry[hostapi.Intent]) { h.learned++ }
 
-func (h *fakeHost) SetClock(lead *int64, _ int64) bool {
-	if h.clock = "wall"; lead != nil {
-		h.clock = "peers"
-	}
+func (h *fakeHost) SetClock(_, _ int64) bool {
+	h.clock = "peers"
 	return true
 }
 
@@ -52,9 +50,9 @@ func TestWhenAServiceStarts(t *testing.T) {
 		"rebooted, with a far peer": {fakeHost{standing: rebooted, others: peers.Poll{Others: 1, Answers: 1, HasClock: true}}, never, ""},
 		"rebooted and dropped":      {fakeHost{standing: rebooted, others: peers.Poll{Others: 1, Answers: 1, Timed: true, Dropped: true}}, never, ""},
 		"rebooted, and no agent":    {fakeHost{standing: rebooted, others: peers.Poll{Others: 1}}, never, ""},
-		"all rebooted":              {fakeHost{standing: rebooted, others: peers.Poll{Others: 2, Answers: 2}}, expectedFor, "wall"},
+		"all rebooted":              {fakeHost{standing: rebooted, others: peers.Poll{Others: 2, Answers: 2}}, never, ""},
 		"all rebooted, but for one": {fakeHost{standing: rebooted, others: peers.Poll{Others: 2, Answers: 1}}, never, ""},
-		"the only host, rebooted":   {fakeHost{standing: rebooted}, expectedFor, ""},
+		"the only host, rebooted":   {fakeHost{standing: rebooted}, never, ""},
 		"idle and cut off":          {fakeHost{standing: idle, others: peers.Poll{Others: 2}}, never, ""},
 		"idle, with a peer":         {fakeHost{standing: idle, others: peers.Poll{Others: 2, Answers: 1}}, 0, ""},
 	} {

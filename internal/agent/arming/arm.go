@@ -130,6 +130,7 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 	if canStop {
 		a.config.Host.AllowHolds()
 	}
+	unguarded := sync.OnceValue(m.UnguardedNow)
 	for _, id := range slices.Sorted(maps.Keys(wanted)) { // so that only the newest are left out of a crowded line
 		intent := wanted[id]
 		s := members.Site{Goal: intent.Goal(), Edition: a.config.Orders.Edition(id, intent.Condition), Stops: intent.Stops()}
@@ -140,8 +141,8 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 			s.Problem, s.Unsettled, s.Unplanned = err.Error(), true, true
 		case plan.Problem != "":
 			s.Problem, s.Lacks = plan.Problem, plan.Lacks
-		case m.Unguarded != "" && !intent.Force:
-			s.Problem = m.Unguarded + unguardedNote
+		case unguarded() != "" && !intent.Force:
+			s.Problem = unguarded() + unguardedNote
 		case a.suspensions.of(id, intent).suspended:
 			s.Problem = suspendedNote
 		default:

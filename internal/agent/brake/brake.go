@@ -30,6 +30,7 @@ const (
 	ArmingAtStart
 	StartingAfterPause
 	LargeCapture
+	BurstOfTraps
 )
 
 func (w Work) String() string {
@@ -46,6 +47,7 @@ func (w Work) String() string {
 		ArmingAtStart:      "arming a new build as it starts",
 		StartingAfterPause: "starting the processes that waited in a pause",
 		LargeCapture:       "copying a large capture",
+		BurstOfTraps:       "hiding a hot loop's traps",
 	}[w]
 }
 

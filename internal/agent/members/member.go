@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lull.example/lull/internal/agent/hotline"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/image"
@@ -24,7 +25,8 @@ type Record struct {
 	// Began orders the programs that one process has run, of which only the last lives.
 	Began int64 `json:"began"`
 	// Unguarded is as for trap.Process. Such a member takes only breakpoints that are forced.
-	Unguarded string `json:"unguarded,omitempty"`
+	Unguarded string   `json:"unguarded,omitempty"`
+	Libraries []string `json:"libraries,omitempty"` // that it started with
 }
 
 // A Member is one program in one process.
@@ -46,6 +48,7 @@ type Member struct {
 	PluginProblem atomic.Pointer[string] // why one cannot be read
 	Unwatch       func()                 // stops waiting for its exit
 	Ring          ringProgress
+	Bursts        hotline.Eraser
 	// Asking and Listing keep its logpoints' passes in the ring's order, on the way to a reader and to the log.
 	Asking, Listing Turns
 

@@ -33,5 +33,13 @@ func (m *Member) GuardLibraries(t *tracee.Tracee) {
 	if err := m.Traps.GuardLibraries(t); err != nil && !errors.Is(err, tracee.ErrExited) {
 		slog.Warn("a breakpoint will end this process if its C code blocks or handles SIGTRAP", "process", m.Name, "error", err)
 	}
-	m.Unguarded = m.Traps.Unguarded()
+	m.Unguarded, m.Libraries = m.Traps.Unguarded(), m.Traps.Guarded()
+}
+
+// UnguardedNow is Unguarded, with the libraries that the member has opened since its start.
+func (m *Member) UnguardedNow() string {
+	if m.Unguarded != "" || m.Traps == nil {
+		return m.Unguarded
+	}
+	return m.Traps.UnguardedSince(m.Libraries)
 }

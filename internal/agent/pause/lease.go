@@ -14,6 +14,9 @@ var errSlowReader = fmt.Errorf("the reader did not answer in %v", hostapi.Reader
 // on the host's clock, so the other hosts wait at the horizon. Zero is none.
 type Lease uint64
 
+// NoProcess is for a lease that only holds the clock.
+const NoProcess = 0
+
 type lease struct {
 	id       Lease
 	pid      int

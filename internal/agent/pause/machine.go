@@ -197,7 +197,9 @@ func (m *Machine) Settled() bool {
 func (m *Machine) plan() (task Task, found bool) {
 	pids := slices.Concat(slices.Collect(maps.Keys(m.except)), m.alone)
 	for _, l := range m.leases {
-		pids = append(pids, l.pid)
+		if l.pid != NoProcess {
+			pids = append(pids, l.pid)
+		}
 	}
 	slices.Sort(pids)
 	var stay, freeze, thaw []int

@@ -2,12 +2,10 @@ package probe
 
 import (
 	"context"
-	"errors"
 	"net/url"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"lull.example/lull/internal/base/proc"
 )
@@ -26,16 +24,11 @@ func NewSet(ctx context.Context, dir string, isPaused func() bool) *Set {
 }
 
 // Answer answers a new service's probes, or says why it cannot. The service counts as paused until release is called.
-// A port that is taken is tried for as long as isPatient says.
-func (s *Set) Answer(service proc.ID, probes []string, isPatient func() bool) (release func(), _ error) {
+func (s *Set) Answer(service proc.ID, probes []string) (release func(), _ error) {
 	var released atomic.Bool
 	isPaused := func() bool { return !released.Load() || s.isPaused() }
 	return func() { released.Store(true) }, s.forEach(service, probes, func(ctx context.Context, spec Spec) error {
-		err := Serve(ctx, spec, isPaused)
-		for errors.Is(err, syscall.EADDRINUSE) && isPatient() {
-			err = Serve(ctx, spec, isPaused)
-		}
-		return err
+		return Serve(ctx, spec, isPaused)
 	})
 }
 

@@ -157,7 +157,7 @@ func (k *Keeper) noteExit(m *members.Member) {
 	survivor := func(other *members.Member) bool { return other.Group == m.Group && other != m && other.ID.Alive() }
 	if m.Severed && !m.Exited.Load() {
 		k.listSevered() // it may leave forks
-	} else if m.NotGo && !m.Exited.Load() && k.config.Members.Find(survivor) == nil {
+	} else if !m.Exited.Load() && k.config.Members.Find(survivor) == nil {
 		for _, pid := range k.forks(k.config.Members.LivingPids()) {
 			if f, _ := k.launcher.Gate.FamilyOf(pid); f.Group == m.Group {
 				k.listFork(pid, orphanNote)

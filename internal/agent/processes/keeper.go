@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"lull.example/lull/internal/agent/probe"
 	"lull.example/lull/internal/agent/session"
 	"lull.example/lull/internal/agent/uplink"
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/clock"
@@ -40,6 +42,7 @@ type Config struct {
 	Dir     members.RunDir
 	Members *members.Table // only the Keeper adds and removes them
 	Clock   Clock
+	Probes  *probe.Client
 	// GuardWorked is told how long each scan of the members' sockets took.
 	GuardWorked func(time.Duration)
 
@@ -65,8 +68,6 @@ type Clock interface {
 	// Running reports whether a process may start now, and AwaitTurn waits for that.
 	Running() bool
 	AwaitTurn(context.Context) error
-	// IsPaused reports whether the clock stands still.
-	IsPaused() bool
 }
 
 // A Keeper is safe for concurrent use.
@@ -74,15 +75,16 @@ type Keeper struct {
 	config    Config
 	launcher  *launch.Server
 	libc      libcwait.Installer
-	probes    *probe.Set
 	strayHint chan struct{} // asks for a search for lost stubs
 	vitals    atomic.Pointer[hostapi.Vitals]
 	crashes   crashes
+	leaving   atomic.Bool
+	admitted  sync.Map // of proc.ID: services that may start, and are not members yet
 }
 
 // Open takes over the last agent's processes.
 func Open(config Config) (k *Keeper, err error) {
-	k = &Keeper{config: config, probes: probe.NewSet(config.Ctx, string(config.Dir), config.Clock.IsPaused), strayHint: make(chan struct{}, 1)}
+	k = &Keeper{config: config, strayHint: make(chan struct{}, 1)}
 	k.launcher = &launch.Server{Hooks: launchHooks{k}, Dir: string(config.Dir), Users: config.Users, Lost: k.suspectStrays, Unfinished: k.listEscaped, Sandboxed: k.noteSandbox}
 	if err := k.launcher.StartStandby(); err != nil {
 		slog.Warn("if this agent dies during an exec and no other comes, that process will not start", "error", err)
@@ -123,6 +125,17 @@ func (k *Keeper) listen() (*net.UnixListener, error) {
 	return launch.Listen(k.config.Home.AgentSocket())
 }
 
+// StopAdmitting makes new services wait for the next agent. It returns how many processes run, or are about to.
+func (k *Keeper) StopAdmitting() (count int) {
+	k.leaving.Store(true)
+	for id := range k.admitted.Range { // first, since one leaves this set only once it is a member
+		if id := id.(proc.ID); id.Alive() && k.config.Members.WithID(id) == nil {
+			count++
+		}
+	}
+	return count + len(k.withForks())
+}
+
 // Shut tells members that no agent is coming, so that their execs do not wait for one.
 func (k *Keeper) Shut() { k.launcher.Gate.Shut() }
 
@@ -133,7 +146,20 @@ func (k *Keeper) Vitals() *hostapi.Vitals { return k.vitals.Load() }
 func (k *Keeper) adoptProbes() {
 	for _, m := range k.config.Members.Living() {
 		if f, err := k.launcher.Gate.FamilyOf(m.PID); err == nil && f.Root == m.ID {
-			k.probes.Adopt(m.ID, f.Probes, func(err error) { slog.Warn("a service's probe is failing", "process", m.Name, "error", err) })
+			k.answerAsRunning(m.ID, f.Probes)
 		}
+	}
+}
+
+func (k *Keeper) probeRequest(service proc.ID, probes []string) probe.Request {
+	return probe.Request{Service: service, Probes: probes, Page: k.config.Page.OpenPath(), Dir: string(k.config.Dir)}
+}
+
+// answerAsRunning has a service's probes passed on to it, whenever the fleet runs.
+func (k *Keeper) answerAsRunning(service proc.ID, probes []string) {
+	request := k.probeRequest(service, probes)
+	request.Runs = true
+	if err := k.config.Probes.Answer(request, func() bool { return false }); err != nil && service.Alive() {
+		slog.Warn("a service's probe is failing", "pid", service.Pid, "error", err)
 	}
 }

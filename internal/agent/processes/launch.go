@@ -55,13 +55,22 @@ func (k launchHooks) Admit(ctx context.Context, p launch.Process) error {
 			return err
 		}
 	}
-	return nil
+	for id := range k.admitted.Range {
+		if !id.(proc.ID).Alive() { // its exec failed
+			k.admitted.Delete(id)
+		}
+	}
+	if k.admitted.Store(p.ID, nil); k.leaving.Load() { // the host may be off the roster by the time it runs
+		k.admitted.Delete(p.ID)
+		<-ctx.Done()
+	}
+	return ctx.Err()
 }
 
 // answerProbes waits for a port in the fleet's time, since the service that has it cannot end in a pause.
 func (k launchHooks) answerProbes(ctx context.Context, p launch.Process) (release func(), err error) {
 	began, _ := k.config.Page.Now()
-	return k.probes.Answer(p.ID, p.Probes, func() bool {
+	return func() { k.answerAsRunning(p.ID, p.Probes) }, k.config.Probes.Answer(k.probeRequest(p.ID, p.Probes), func() bool {
 		now, _ := k.config.Page.Now()
 		return ctx.Err() == nil && time.Duration(now-began) < probe.BindPatience
 	})
@@ -102,6 +111,7 @@ func (k launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	if err := k.addMember(m); err != nil {
 		return err
 	}
+	k.admitted.Delete(p.ID)
 	m.ListedIn = k.config.Uplink.InventorySerial()
 	k.config.Dir.Save(m.Record)
 	return nil
@@ -152,7 +162,7 @@ func activateCallerContext(t *tracee.Tracee, stub clock.Stub, incarnation token.
 	}
 	entry, _ := t.Auxv(tracee.AtEntry)
 	core := binary.Core + entry - program.Entry
-	if err := token.ConnectClock(t, core, token.Clock(stub.ShortPath)); err != nil {
+	if err := errors.Join(token.ConnectClock(t, core, token.Clock(stub.ShortPath)), token.ConnectFilters(t, core, t.Forbidden())); err != nil {
 		return "", err
 	}
 	return binary.Warning(), token.Activate(t, core, incarnation, key)

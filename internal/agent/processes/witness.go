@@ -27,7 +27,7 @@ func (k *Keeper) trackVitals() error {
 		if looked || k.vitals.Load() == nil || now.Forks && len(pids) == 0 {
 			now.Forks = len(k.forks(k.config.Members.LivingPids())) > 0
 		}
-		now.Waits = len(k.config.Orders.Get().Roster.ByID) > 1
+		now.Waits = len(k.config.Orders.Get().Roster.ByID) != 1 // with none, it has yet to join
 		if !reflect.DeepEqual(k.vitals.Swap(new(now)), &now) {
 			k.config.Uplink.InventoryChanged()
 		}

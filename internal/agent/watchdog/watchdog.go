@@ -14,6 +14,7 @@ import (
 
 	"lull.example/lull/internal/agent"
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/probe"
 	"lull.example/lull/internal/agent/session"
 	"lull.example/lull/internal/base/notify"
 )
@@ -42,10 +43,10 @@ type note struct {
 
 // Run keeps an agent running until ctx ends, or until the agent says that it cannot work.
 func Run(ctx context.Context, config Config) error {
-	held := members.HeldFiles{}
+	held, probes := members.HeldFiles{}, probe.NewKeeper(context.WithoutCancel(ctx)) // the agent takes a while to end
 	for ctx.Err() == nil {
 		began := time.Now()
-		if err := watchOne(ctx, config, held); err != nil {
+		if err := watchOne(ctx, config, held, probes); err != nil {
 			return err
 		}
 		if time.Since(began) < steadyAfter {
@@ -56,7 +57,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // watchOne runs one agent to its end.
-func watchOne(ctx context.Context, config Config, held members.HeldFiles) error {
+func watchOne(ctx context.Context, config Config, held members.HeldFiles, probes *probe.Keeper) error {
 	settings, err := json.Marshal(config)
 	if err != nil {
 		return err
@@ -66,14 +67,20 @@ func watchOne(ctx context.Context, config Config, held members.HeldFiles) error 
 		return err
 	}
 	defer notes.Close()
+	pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	go probes.Serve(os.NewFile(uintptr(pair[0]), "agent"))
+	agentsEnd := os.NewFile(uintptr(pair[1]), "probes")
 	child := exec.CommandContext(ctx, "/proc/self/exe", ChildCommand)
 	child.Args[0] = os.Args[0]
-	child.Stdin, child.Stderr, child.ExtraFiles = bytes.NewReader(settings), os.Stderr, []*os.File{writeEnd}
+	child.Stdin, child.Stderr, child.ExtraFiles = bytes.NewReader(settings), os.Stderr, []*os.File{writeEnd, agentsEnd}
 	// In a session of its own, Ctrl-Z cannot stop the agent while it has processes frozen.
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	child.WaitDelay = 5*time.Second + agent.FrozenPatience + session.LeavePatience
-	if err := errors.Join(child.Start(), writeEnd.Close()); err != nil {
+	if err := errors.Join(child.Start(), writeEnd.Close(), agentsEnd.Close()); err != nil {
 		return err
 	}
 	fatal := listen(notes, child.Process, held)
@@ -125,7 +132,9 @@ func RunAgent(ctx context.Context) error {
 	if err := json.NewDecoder(os.Stdin).Decode(&config); err != nil {
 		return errors.New("this command is only for `lull agent` to run")
 	}
-	const notes = 3
+	const notes, probes = 3, 4
+	syscall.CloseOnExec(probes)
+	config.Probes = probe.NewClient(os.NewFile(probes, "probes"))
 	syscall.CloseOnExec(notes) // the watchdog learns of our death when the last copy closes
 	watchdog := os.NewFile(notes, "watchdog")
 	tell := func(n note) error { return json.NewEncoder(watchdog).Encode(n) }

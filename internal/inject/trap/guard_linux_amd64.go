@@ -163,10 +163,9 @@ func (p *Process) GuardLibraries(t *tracee.Tracee) error {
 	mappings, err := t.Mappings()
 	mappings = slices.Clone(mappings) // guarding adds to them
 	for _, m := range mappings {
-		hasLibraryCode := func(part tracee.Mapping) bool {
-			return part.Path == m.Path && strings.Contains(part.Perms, "x") && (part.End <= p.header.text || part.Start >= p.header.text+p.header.textBytes)
-		}
+		hasLibraryCode := func(part tracee.Mapping) bool { return part.Path == m.Path && p.isLibraryCode(part) }
 		if m.Offset == 0 && path.IsAbs(m.Path) && slices.ContainsFunc(mappings, hasLibraryCode) {
+			p.guarded = append(p.guarded, m.Path)
 			if failure := p.guardLibrary(t, m); failure != nil {
 				err = errors.Join(err, fmt.Errorf("guard the signals that %s sets: %w", m.Path, failure))
 			}
@@ -175,15 +174,24 @@ func (p *Process) GuardLibraries(t *tracee.Tracee) error {
 	return errors.Join(err, p.keepPatches(t))
 }
 
+func (p *Process) isLibraryCode(m tracee.Mapping) bool {
+	return strings.Contains(m.Perms, "x") && (m.End <= p.header.text || m.Start >= p.header.text+p.header.textBytes)
+}
+
+func (p *Process) openLibrary(m tracee.Mapping) (*os.File, error) {
+	file, err := os.Open(proc.Path(p.pid, "root") + m.Path)
+	if errors.Is(err, os.ErrNotExist) { // after a chroot, the path is ours
+		return os.Open(m.Path)
+	}
+	return file, err
+}
+
 func (p *Process) guardLibrary(t *tracee.Tracee, m tracee.Mapping) error {
 	isLibc := libraryName().MatchString(path.Base(m.Path))
 	if !isLibc && otherLibcName().MatchString(path.Base(m.Path)) {
 		return nil
 	}
-	file, err := os.Open(proc.Path(p.pid, "root") + m.Path)
-	if errors.Is(err, os.ErrNotExist) { // after a chroot, the path is ours
-		file, err = os.Open(m.Path)
-	}
+	file, err := p.openLibrary(m)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,11 @@
 package trap
 
-import "lull.example/lull/internal/inject/trap/cond"
+import (
+	"sync/atomic"
+	"unsafe"
+
+	"lull.example/lull/internal/inject/trap/cond"
+)
 
 // Head returns the newest sequence number. There are new hits only if it is past
 // the last one seen, so this is all that a scan needs. It is a single load from
@@ -11,6 +16,15 @@ func (p *Process) Head() uint64 {
 	}
 	defer p.done()
 	return p.header.head.Load()
+}
+
+// Passes counts the process's traps, whether or not they were hits.
+func (p *Process) Passes() int64 {
+	if !p.use() {
+		return 0
+	}
+	defer p.done()
+	return (*atomic.Int64)(unsafe.Add(unsafe.Pointer(&p.header), passesAt)).Load()
 }
 
 // Hits returns, in order, the hits after a sequence number that have not been

@@ -25,6 +25,8 @@ type ownCalls struct {
 	sites []callsite.Site
 	// unguarded has the addresses of instructions that may block SIGTRAP or take it over, and have no room for a jump.
 	unguarded []uint64
+	// maySetSignals says that some instruction may set a mask or a handler, whether or not it has room.
+	maySetSignals bool
 }
 
 // search finds the calls in some code. One whose number is not known counts as unguarded only if suspectsUnknown.
@@ -36,7 +38,7 @@ func search(text callsite.Text, suspectsUnknown bool) (found ownCalls) {
 		if !known { // a lock's loop keeps the number of futex in a register
 			isSuspect = suspectsUnknown && !call.FollowsConstant(unix.SYS_FUTEX)
 		}
-		harmless[call.Address] = !isSuspect
+		harmless[call.Address], found.maySetSignals = !isSuspect, found.maySetSignals || isSuspect
 		return !known || slices.Contains(guardedCalls, number)
 	})
 	found.unguarded = slices.DeleteFunc(found.unguarded, func(addr uint64) bool { return harmless[addr] })

@@ -28,6 +28,7 @@ import (
 type Process struct {
 	pid             int
 	unguarded       string      // see Unguarded
+	guarded         []string    // see Guarded
 	nestedNamespace func() bool // whether its thread IDs differ from ours
 
 	// life is held for reading by every use of the mapping and of memory.

@@ -392,6 +392,13 @@ ringAndResume:
 	CLOCK(header_clockRing)
 
 resume:
+	MOVL  $1, AX
+	LOCK; XADDQ AX, const_passesAt(R12)
+	TESTL $(const_passesPerBell-1), AX
+	JNZ   restore
+	CLOCK(header_clockRing)
+
+restore:
 	MOVQ  frame_site(BP), AX
 	MOVQ  site_slot(AX), AX
 	MOVQ  AX, const_contextPC(BX)

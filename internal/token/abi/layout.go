@@ -57,7 +57,9 @@ type LullCore struct {
 
 	// Tags is set once a request has come with a tag, or has been picked.
 	Tags uint64
-	_    [6]uint64 // keeps the next fields where stored snapshots have them
+	// Forbidden is written by the agent. It is the address of a bit for each system call that seccomp forbids, or zero.
+	Forbidden uintptr
+	_         [5]uint64 // keeps the next fields where stored snapshots have them
 	// HoldUntil is written by the agent. A reply that is held may wait until this time of the monotonic clock, if that is longer than usual.
 	HoldUntil uint64
 	// Steps has the marks of all those steps, by their low bytes. No other mark means anything.

@@ -124,7 +124,7 @@ func (t *lullTimer) addTicks(count uint64) bool {
 }
 
 // takeUnread keeps the program from getting expirations both now and as part of the next count.
-// It leaves a blocking descriptor alone: the call that reads one at once is one that a seccomp filter may forbid.
+// For a blocking descriptor, that takes Linux 6.10 and a call that no seccomp filter forbids.
 func (t *lullTimer) takeUnread() {
 	const read, fcntl, getFlags = 0, 72, 3
 	var setting lullSetting
@@ -134,6 +134,15 @@ func (t *lullTimer) takeUnread() {
 	if flags := lullCallKernel(fcntl, uintptr(t.id), getFlags, 0, 0); flags > 0 && flags&_O_NONBLOCK != 0 {
 		t.unread = 0
 		lullCallKernel(read, uintptr(t.id), uintptr(unsafe.Pointer(&t.unread)), 8, 0)
+		return
+	}
+	const preadv2, noWait = 327, 8
+	if lullCore.Forbidden == 0 || *(*byte)(unsafe.Pointer(lullCore.Forbidden + preadv2/8))>>(preadv2%8)&1 != 0 {
+		return
+	}
+	vector := [2]uintptr{uintptr(unsafe.Pointer(&t.unread)), 8}
+	if (LullSyscall{preadv2, [6]uintptr{uintptr(t.id), uintptr(unsafe.Pointer(&vector)), 1, ^uintptr(0), 0, noWait}}).run() == -_EAGAIN {
+		t.unread = 0
 	}
 }
 

@@ -1,0 +1,95 @@
+// Package hotline erases the time that a process spends in a burst of traps. Each pass of a breakpoint
+// takes some microseconds, even if its condition is false, so a loop of a millisecond can take a second.
+package hotline
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"lull.example/lull/internal/base/notify"
+)
+
+const (
+	// A burst is burstPasses within burstTime. That is at least a fifth of one thread's time.
+	burstPasses = 8192
+	burstTime   = 80 * time.Millisecond
+	// lookPeriod is how long the clock stays held for a thread that has left the loop, or waits to read the clock.
+	lookPeriod = 2 * time.Millisecond
+	// longestBurst ends the erasing for a line that is always hot. The fleet would otherwise never run.
+	longestBurst = 2 * time.Second
+	// restTime is how long such a line must cool down before its bursts are erased again.
+	restTime = 10 * time.Second
+)
+
+// A Process is one member, and its host's clock.
+type Process interface {
+	// Passes counts its traps.
+	Passes() int64
+	// Hold stops the fleet's clock until release is called. It returns nil if that cannot be done now.
+	Hold() (release func())
+}
+
+// An Eraser follows one process. Its zero value is ready for use.
+type Eraser struct {
+	isAtWork atomic.Bool // the rest then belongs to erase
+
+	since     time.Time // of the count that follows
+	passes    int64
+	restUntil time.Time
+}
+
+// Look begins to erase if the process is in a burst. It is for one goroutine at a time, and does not wait.
+func (e *Eraser) Look(ctx context.Context, p Process) {
+	if e.isAtWork.Load() || !e.isBursting(p.Passes()) {
+		return
+	}
+	if time.Now().Before(e.restUntil) {
+		e.restUntil = time.Now().Add(restTime)
+		return
+	}
+	e.isAtWork.Store(true)
+	go func() {
+		defer e.isAtWork.Store(false)
+		if !erase(ctx, p) {
+			e.restUntil = time.Now().Add(restTime)
+		}
+	}()
+}
+
+func (e *Eraser) isBursting(passes int64) bool {
+	if passes != e.passes && time.Since(e.since) > burstTime {
+		e.since, e.passes = time.Now(), passes
+	}
+	return passes-e.passes >= burstPasses
+}
+
+// erase holds the clock whenever the process traps, and reports whether the burst has ended.
+func erase(ctx context.Context, p Process) (hasEnded bool) {
+	var release func()
+	letGo := func() {
+		if release != nil {
+			release()
+			release = nil
+		}
+	}
+	defer letGo()
+	const busyPasses = int64(burstPasses * lookPeriod / burstTime)
+	began := time.Now()
+	for lastBusy, isBusy := began, true; time.Since(lastBusy) < burstTime; {
+		if time.Since(began) > longestBurst || ctx.Err() != nil {
+			return false
+		}
+		if !isBusy {
+			letGo()
+		} else if release == nil {
+			release = p.Hold()
+		}
+		before := p.Passes()
+		notify.Sleep(ctx, lookPeriod)
+		if isBusy = p.Passes()-before >= busyPasses; isBusy {
+			lastBusy = time.Now()
+		}
+	}
+	return true
+}

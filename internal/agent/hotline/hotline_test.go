@@ -1,0 +1,52 @@
+package hotline
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+type looper struct {
+	passes atomic.Int64
+	isHeld atomic.Bool
+}
+
+func (l *looper) Passes() int64 { return l.passes.Load() }
+
+func (l *looper) Hold() func() {
+	l.isHeld.Store(true)
+	return func() { l.isHeld.Store(false) }
+}
+
+func TestOnlyBurstsOfTrapsAreErased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var e Eraser
+		var l looper
+		const ms = time.Millisecond
+		for i, phase := range []struct {
+			perMillisecond      int64
+			length, least, most time.Duration // the last two bound what is erased
+		}{
+			{20, time.Second, 0, 0},
+			{500, 400 * ms, 360 * ms, 400 * ms},
+			{0, time.Second, 0, 5 * ms},
+			{500, time.Minute, time.Second, longestBurst + 5*ms},
+			{0, 2 * restTime, 0, 0},
+			{500, 400 * ms, 360 * ms, 400 * ms},
+			{0, time.Second, 0, 5 * ms},
+		} {
+			var erased time.Duration
+			for range phase.length / ms {
+				l.passes.Add(phase.perMillisecond)
+				e.Look(t.Context(), &l)
+				if time.Sleep(ms); l.isHeld.Load() {
+					erased += ms
+				}
+			}
+			if erased < phase.least || erased > phase.most {
+				t.Errorf("phase %d: %v of %v were erased", i, erased, phase.length)
+			}
+		}
+	})
+}

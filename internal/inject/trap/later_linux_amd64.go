@@ -1,0 +1,36 @@
+package trap
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/inject/tracee"
+)
+
+// Guarded lists the libraries that GuardLibraries has looked at.
+func (p *Process) Guarded() []string { return p.guarded }
+
+// UnguardedSince is Unguarded for the libraries that the process has loaded since some were guarded.
+// Their threads may be anywhere, so their instructions can be given no detours.
+func (p *Process) UnguardedSince(guarded []string) string {
+	if len(guarded) == 0 { // it has no loader
+		return ""
+	}
+	mappings, _ := tracee.Mappings(p.pid) // one that has ended has none
+	for _, m := range mappings {
+		name := strings.TrimSuffix(m.Path, " (deleted)")
+		if !path.IsAbs(name) || !p.isLibraryCode(m) || slices.Contains(guarded, name) || otherLibcName().MatchString(path.Base(name)) {
+			continue
+		}
+		file, err := p.openLibrary(m)
+		if err != nil { // it is code that the process has made, or its file has gone
+			continue
+		}
+		calls, _ := libraryCalls.OfFile(file, readOwnCalls) // a file that is no library has no calls
+		if _ = file.Close(); calls.maySetSignals {
+			return path.Base(name)
+		}
+	}
+	return ""
+}
