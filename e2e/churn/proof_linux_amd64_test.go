@@ -45,7 +45,7 @@ func TestAHostThatServesInALaterBootIsKept(t *testing.T) {
 	s.victim.destroy()
 	s.victim = s.plugIn(4)
 	rig.Check(t, errors.Join(os.MkdirAll(filepath.Dir(s.victim.database()), 0o700), os.WriteFile(s.victim.database(), disk, 0o600)))
-	s.shell(s.victim, "ip route add blackhole 10.9.0.100")
+	s.shell(s.victim, "ip route add 10.9.0.100 via 10.9.0.99")
 	s.startAgent(s.victim)
 	s.launch(s.victim, ":8000")
 	rig.Until(t, "its service runs", func() bool { return s.listens(s.victim) })

@@ -4,7 +4,7 @@ Found by a model tester of the clock and the roster of hosts. Its agent, watchdo
 
 **Cause.** Such a hold ends when a process reads the clock, and only a Go process was made to.
 
-**Fix.** On a host with no Go member, each member's timed wait in the C library has its slice ended in the pause. It then reads the clock as soon as it runs.
+**Fix.** On a host with no Go member, each member's timed wait in the C library has its slice ended in the pause. It then reads the clock as soon as it runs, and every 10 ms while that stands.
 
 **Cost.** One more call to the freezer for each member of such a host.
 

@@ -16,8 +16,9 @@ const (
 	burstTime   = 80 * time.Millisecond
 	// lookPeriod is how long the clock stays held for a thread that has left the loop, or waits to read the clock.
 	lookPeriod = 2 * time.Millisecond
-	// longestBurst ends the erasing for a line that is always hot. The fleet would otherwise never run.
-	longestBurst = 2 * time.Second
+	// mostPasses or longestBurst end the erasing for a line that is always hot. The fleet would otherwise never run.
+	mostPasses   = 1_000_000
+	longestBurst = 6 * time.Second
 	// restTime is how long such a line must cool down before its bursts are erased again.
 	restTime = 10 * time.Second
 )
@@ -75,9 +76,9 @@ func erase(ctx context.Context, p Process) (hasEnded bool) {
 	}
 	defer letGo()
 	const busyPasses = int64(burstPasses * lookPeriod / burstTime)
-	began := time.Now()
+	began, first := time.Now(), p.Passes()
 	for lastBusy, isBusy := began, true; time.Since(lastBusy) < burstTime; {
-		if time.Since(began) > longestBurst || ctx.Err() != nil {
+		if p.Passes()-first > mostPasses || time.Since(began) > longestBurst || ctx.Err() != nil {
 			return false
 		}
 		if !isBusy {

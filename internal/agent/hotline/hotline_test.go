@@ -31,7 +31,7 @@ func TestOnlyBurstsOfTrapsAreErased(t *testing.T) {
 			{20, time.Second, 0, 0},
 			{500, 400 * ms, 360 * ms, 400 * ms},
 			{0, time.Second, 0, 5 * ms},
-			{500, time.Minute, time.Second, longestBurst + 5*ms},
+			{500, time.Minute, time.Second, 2005 * ms},
 			{0, 2 * restTime, 0, 0},
 			{500, 400 * ms, 360 * ms, 400 * ms},
 			{0, time.Second, 0, 5 * ms},

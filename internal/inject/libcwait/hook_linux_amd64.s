@@ -183,6 +183,13 @@ TEXT slice<>(SB), BARE, $0
 	SHRQ  $1, AX
 
 slow:
+	TESTQ   DX, DX
+	JNE     moving
+	MOVL    $const_longestStanding, CX
+	CMPQ    AX, CX
+	CMOVQGT CX, AX
+
+moving:
 	MOVL    $const_shortestSlice, CX
 	TESTQ   DX, DX
 	MOVL    $const_standingSlice, DX

@@ -126,6 +126,8 @@ const (
 	// off its full rate, and while it stands; a wait can end that much late.
 	shortestSlice = int64(100 * time.Microsecond)
 	standingSlice = int64(2 * time.Millisecond)
+	// longestStanding is the longest while it stands. A hold that a dead agent has left ends only when the clock is read.
+	longestStanding = int64(10 * time.Millisecond)
 	// longestWhole is the longest wait that is not cut at full rate. A catch-up makes it up to 2 ms late.
 	longestWhole = int64(50 * time.Millisecond)
 	mostSeconds  = 1 << 32 // longer times would overflow

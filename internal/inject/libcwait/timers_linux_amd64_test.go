@@ -61,7 +61,7 @@ func TestARousedSleeperEndsAPinnedHold(t *testing.T) {
 	must.Succeed(t, f.Freeze(t.Context(), pid))
 	page.Pin()
 	f.Rouse(pid)
-	ranOut := page.Real()
+	ranOut := page.Real() + int64(time.Second)
 	must.Succeed(t, page.Update(func(real, fleet int64) clock.Curve {
 		return clock.Curve{Segments: []clock.Segment{{Real: real, Fleet: fleet, Rate: 1}}, HoldUntil: ranOut}
 	}))
@@ -70,7 +70,5 @@ func TestARousedSleeperEndsAPinnedHold(t *testing.T) {
 	if _, held := page.Now(); held {
 		t.Error("to its agent, the clock still stands")
 	}
-	if left := awaitSleep(t, pid); left < 800*time.Second {
-		t.Errorf("it sleeps on for only %v", left)
-	}
+	must.Happen(t, "it sleeps on", func() bool { return awaitSleep(t, pid) > 800*time.Second })
 }

@@ -394,6 +394,7 @@ ringAndResume:
 resume:
 	MOVL  $1, AX
 	LOCK; XADDQ AX, const_passesAt(R12)
+	INCL  AX
 	TESTL $(const_passesPerBell-1), AX
 	JNZ   restore
 	CLOCK(header_clockRing)
