@@ -209,7 +209,7 @@ func (a *agent) open() (err error) {
 
 // openPasses takes up the passes that wait for a reader or for their numbers.
 func (a *agent) openPasses() error {
-	counters, err := trap.OpenCounters(a.dir.Path("counts"))
+	counters, err := trap.OpenCounters(a.dir.Counters())
 	if err != nil {
 		return err
 	}

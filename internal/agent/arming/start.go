@@ -47,6 +47,16 @@ func planFailure(m *members.Member) string {
 	return ""
 }
 
+// CountAllUnarmed is CountIfUnarmed for a member that started with no agent.
+func (a *Armer) CountAllUnarmed(m *members.Member) {
+	for id, intent := range a.config.Orders.Get().Intents.ByID {
+		if !intent.Disabled && intent.Covers(m.Group) {
+			a.config.Losses.StartedUnarmed(id)
+		}
+	}
+	a.config.Losses.Flush()
+}
+
 // CountIfUnarmed comes just before a member first runs. Each breakpoint that had no plan or no room
 // there keeps a count of that, since the member is no longer named once it is armed or has ended.
 func (a *Armer) CountIfUnarmed(m *members.Member) {

@@ -25,8 +25,10 @@ type Record struct {
 	// Began orders the programs that one process has run, of which only the last lives.
 	Began int64 `json:"began"`
 	// Unguarded is as for trap.Process. Such a member takes only breakpoints that are forced.
-	Unguarded string   `json:"unguarded,omitempty"`
-	Libraries []string `json:"libraries,omitempty"` // that it started with
+	Unguarded string `json:"unguarded,omitempty"`
+	// StartedUnarmed says that it started with no agent, and that none has counted that yet.
+	StartedUnarmed bool     `json:"started_unarmed,omitempty"`
+	Libraries      []string `json:"libraries,omitempty"` // that it started with
 }
 
 // A Member is one program in one process.

@@ -132,6 +132,8 @@ func (d RunDir) ClockPage() string { return d.Path("clock") }
 
 func (d RunDir) Gate() string { return d.Path("gate") }
 
+func (d RunDir) Counters() string { return d.Path("counts") }
+
 func (d RunDir) TrapFile(incarnation uint64) string {
 	return d.Path(fmt.Sprintf("%x.trap", incarnation))
 }

@@ -77,6 +77,23 @@ func (k launchHooks) answerProbes(ctx context.Context, p launch.Process) (releas
 }
 
 func (k launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Tracee) error {
+	m, err := k.install(p, t, k.config.Orders.Get().TagKey)
+	if err != nil {
+		return err
+	}
+	k.openReader(m)
+	m.MayExec = m.Local == nil && !m.NotGo && isStrippedLauncher(t)
+	if err := k.addMember(m); err != nil {
+		return err
+	}
+	k.admitted.Delete(p.ID)
+	m.ListedIn = k.config.Uplink.InventorySerial()
+	k.config.Dir.Save(m.Record)
+	return nil
+}
+
+// install puts the stubs into a process.
+func (k launchHooks) install(p launch.Process, t *tracee.Tracee, key token.TagKey) (*members.Member, error) {
 	incarnation := token.NewIncarnation()
 	m := &members.Member{Record: members.Record{
 		Process: api.Process{Name: k.nameFor(p, incarnation), Group: p.Group, PID: p.ID.Pid, Incarnation: uint64(incarnation), Container: k.containerOf(p.ID.Pid)},
@@ -92,29 +109,21 @@ func (k launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	_ = k.config.Dir.Create() // in case it has been removed; what needs it says so
 	stub, err := k.config.Page.Install(t)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if p.Kind == family.Other {
 		m.Note, m.NotGo = trap.ErrNotGo.Error(), true
-	} else if err := k.prepareGo(m, t, stub); err != nil {
-		return err
+	} else if err := k.prepareGo(m, t, stub, key); err != nil {
+		return nil, err
 	}
 	if err := k.hookWaits(m, t, stub); err != nil {
-		return err
+		return nil, err
 	}
 	if p.Kind == family.Other && k.launcher.Gate.LoadedGo(t) {
 		m.Note, m.NotGo = loadedNote, false
 	}
 	m.GuardLibraries(t)
-	k.openReader(m)
-	m.MayExec = m.Local == nil && !m.NotGo && isStrippedLauncher(t)
-	if err := k.addMember(m); err != nil {
-		return err
-	}
-	k.admitted.Delete(p.ID)
-	m.ListedIn = k.config.Uplink.InventorySerial()
-	k.config.Dir.Save(m.Record)
-	return nil
+	return m, nil
 }
 
 // isStrippedLauncher reports whether a program that cannot be read may yet replace itself with one that can.
@@ -128,8 +137,8 @@ func isStrippedLauncher(t *tracee.Tracee) bool {
 }
 
 // prepareGo puts in what only a Go program has.
-func (k launchHooks) prepareGo(m *members.Member, t *tracee.Tracee, stub clock.Stub) (err error) {
-	if m.Note, err = activateCallerContext(t, stub, token.Incarnation(m.Incarnation), k.config.Orders.Get().TagKey); errors.Is(err, token.ErrOtherVersion) {
+func (k launchHooks) prepareGo(m *members.Member, t *tracee.Tracee, stub clock.Stub, key token.TagKey) (err error) {
+	if m.Note, err = activateCallerContext(t, stub, token.Incarnation(m.Incarnation), key); errors.Is(err, token.ErrOtherVersion) {
 		m.Note = err.Error()
 	} else if err != nil && !errors.Is(err, token.ErrNotWoven) {
 		return err

@@ -125,6 +125,11 @@ func (k *Keeper) adoptMembers() error {
 		k.openReader(m)
 		m.ArmStepEntry()
 		m.ClearStepMark()
+		if m.StartedUnarmed {
+			k.config.Arming.CountAllUnarmed(m)
+			m.StartedUnarmed = false
+			k.config.Dir.Save(m.Record)
+		}
 		k.config.Arming.WatchPlugins(m)
 		if err := k.addMember(m); err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lull.example/lull/internal/agent/processes"
 	"lull.example/lull/internal/agent/watchdog"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator"
@@ -122,7 +123,7 @@ func hiddenCommands() []*cobra.Command {
 	}, {
 		Use:    launch.StandbyCommand,
 		Hidden: true,
-		RunE:   func(*cobra.Command, []string) error { return launch.Standby(os.Stdin) },
+		RunE:   func(*cobra.Command, []string) error { return launch.Standby(os.Stdin, processes.StandIn) },
 	}, {
 		Use:    freeze.HolderCommand,
 		Hidden: true,

@@ -51,6 +51,9 @@ func OpenPage(path string) (*Page, error) {
 	return p, nil
 }
 
+// BorrowPage opens the page at path for a process that is not its agent, and only installs it or reads it.
+func BorrowPage(path string) (*Page, error) { return borrow(path, os.O_RDWR, unix.MAP_SHARED) }
+
 func (p *Page) load() error {
 	identity, err := pageIdentity()
 	if err != nil {
@@ -146,27 +149,34 @@ func visit(path string, read func(*Page)) error {
 }
 
 func visitAs(path string, access, sharing int, read func(*Page)) error {
-	identity, err := pageIdentity()
+	p, err := borrow(path, access, sharing)
 	if err != nil {
 		return err
+	}
+	read(p)
+	return p.Close()
+}
+
+func borrow(path string, access, sharing int) (*Page, error) {
+	identity, err := pageIdentity()
+	if err != nil {
+		return nil, err
 	}
 	file, err := os.OpenFile(path, access, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	p := &Page{file: file, real: func() int64 { return kernelTime(unix.CLOCK_MONOTONIC) }}
-	defer p.Close()
-	if _, err := file.ReadAt(make([]byte, 1), int64(pageSize-1)); err != nil { // mapping a short file would be a SIGBUS
-		return err
+	if _, err = file.ReadAt(make([]byte, 1), int64(pageSize-1)); err == nil { // mapping a short file would be a SIGBUS
+		p.mapping, err = unix.Mmap(int(file.Fd()), 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, sharing)
 	}
-	if p.mapping, err = unix.Mmap(int(file.Fd()), 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, sharing); err != nil {
-		return err
+	if err != nil {
+		return nil, errors.Join(err, p.Close())
 	}
 	if p.mem = (*shared)(unsafe.Pointer(&p.mapping[0])); p.mem.identity != identity {
-		return errors.New("the clock page is not set up")
+		return nil, errors.Join(errors.New("the clock page is not set up"), p.Close())
 	}
-	read(p)
-	return nil
+	return p, nil
 }
 
 // HasAgent reports whether the page at path is known to be open as a Page.

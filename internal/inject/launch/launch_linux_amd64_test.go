@@ -29,7 +29,7 @@ func TestMain(m *testing.M) {
 		playAgent(os.Args[2], os.Args[3])
 	}
 	if len(os.Args) == 2 && os.Args[1] == StandbyCommand {
-		must.Get(0, Standby(os.Stdin))
+		must.Get(0, Standby(os.Stdin, nil))
 		return
 	}
 	dir := must.Get(os.MkdirTemp("", "launch"))

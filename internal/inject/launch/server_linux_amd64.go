@@ -113,6 +113,12 @@ func (s *Server) Serve(ctx context.Context, l *net.UnixListener) error {
 	}
 }
 
+// ServeExecs is Serve for the members' own execs alone.
+func (s *Server) ServeExecs(ctx context.Context) {
+	s.Gate.Serve(ctx, func(k *family.Knock) { s.answer(ctx, k) })
+	s.drain()
+}
+
 // drain gives execs that are under way time to finish, as those that an agent leaves
 // wait for the next one.
 func (s *Server) drain() {

@@ -9,10 +9,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/inject/tracee"
@@ -76,16 +78,26 @@ func (s *Server) StartStandby() error {
 }
 
 // Standby waits for the end of the agent that writes to lifeline, and then for another agent.
-// If none comes, it lets go of the processes that were in an exec.
-func Standby(lifeline io.Reader) error {
+// If none comes, it lets go of the processes that were in an exec. Meanwhile standIn, if it is set, looks after later execs.
+func Standby(lifeline io.Reader, standIn func(dir string) error) error {
 	var c claim
 	if json.NewDecoder(lifeline).Decode(&c) != nil {
 		return errors.New("this command is only for an agent to run")
 	}
 	_, _ = io.Copy(io.Discard, lifeline) // any end of it is the agent's
+	left := recordFiles(c.Dir)
+	var work errgroup.Group
+	if standIn != nil {
+		work.Go(func() error { return standIn(c.Dir) })
+	}
+	work.Go(func() error { return c.abandon(left) })
+	return work.Wait()
+}
+
+// abandon lets go of the launches that have some records, unless another agent comes in time.
+func (c claim) abandon(left []string) error {
 	for died := time.Now(); time.Since(died) < restartPatience; time.Sleep(standbyPoll) {
-		// Not HasUnfinished, which would drop a record that the next agent has just begun to write.
-		if c.isSuperseded() || len(recordFiles(c.Dir)) == 0 {
+		if c.isSuperseded() || len(left) == 0 {
 			return nil
 		}
 	}
@@ -96,7 +108,9 @@ func Standby(lifeline io.Reader) error {
 		s := &Server{Hooks: refuseAll{}, Dir: c.Dir}
 		var recovering sync.WaitGroup
 		for _, r := range unfinished(c.Dir) {
-			recovering.Go(func() { s.recover(context.Background(), r) })
+			if slices.Contains(left, r.path) {
+				recovering.Go(func() { s.recover(context.Background(), r) })
+			}
 		}
 		recovering.Wait()
 		return nil
