@@ -59,7 +59,7 @@ func TestAHostThatIsLeavingStartsNoService(t *testing.T) {
 		t.Error("the service runs")
 	}
 	rig.Check(t, errors.Join(r.Coordinator.Restart(), r.host.Restart()))
-	r.process(isService)
+	rig.Until(t, "the next agent starts it", func() bool { return accepts(address) })
 }
 
 func TestABlockingTimerfdOfALullBuildGivesNoTickTwice(t *testing.T) {
