@@ -19,7 +19,7 @@ var allBuilds = flag.Bool("builds", false, "run TestBuilds, which compiles the s
 type recipe struct {
 	name string
 	env  string
-	// fetch is a go command that needs a download. The build is skipped if it fails.
+	// fetch is a go command that needs a download.
 	fetch string
 	// prepare is a go command that must work.
 	prepare string
@@ -85,22 +85,22 @@ func (b recipe) run(t *testing.T, lull string) string {
 	if b.requires != "" {
 		rig.Check(t, os.WriteFile(filepath.Join(dir, "go.mod"), []byte("module lull.example/shapes\n"+b.requires), 0o600))
 	}
-	run := func(onError func(string, ...any), tool, args string) {
+	run := func(tool, args string) {
 		cmd := exec.CommandContext(t.Context(), tool, strings.Fields(args)...)
 		cmd.Dir = dir
 		if out, err := cmd.CombinedOutput(); err != nil || strings.Contains(string(out), "lull: warning") {
-			onError("%s %s: %v\n%s", tool, args, err, out)
+			t.Fatalf("%s %s: %v\n%s", tool, args, err, out)
 		}
 	}
 	if b.fetch != "" {
-		run(t.Skipf, "go", b.fetch)
-		run(t.Skipf, "go", "mod tidy")
+		run("go", b.fetch)
+		run("go", "mod tidy")
 	}
 	if b.prepare != "" {
-		run(t.Fatalf, "go", b.prepare)
+		run("go", b.prepare)
 	}
 	before := rig.Must(os.ReadFile(filepath.Join(dir, "go.mod")))
-	run(t.Fatalf, lull, "build -o woven/ "+b.flags+" . ./owners")
+	run(lull, "build -o woven/ "+b.flags+" . ./owners")
 	if after := rig.Must(os.ReadFile(filepath.Join(dir, "go.mod"))); string(after) != string(before) {
 		t.Errorf("lull build changed go.mod to:\n%s", after)
 	}

@@ -36,3 +36,13 @@ func TestSkipsAndFixedBugsAreFound(t *testing.T) {
 		}
 	}
 }
+
+func TestAPatternThatMatchesNoTestIsFound(t *testing.T) {
+	t.Chdir("../../..")
+	events := filepath.Join(t.TempDir(), "events")
+	output := must.Get(exec.Command("go", "test", "-json", "-run", "TestThatWasRenamed", "./"+sample).Output())
+	must.Succeed(t, os.WriteFile(events, output, 0o600))
+	if problems := must.Get(judge(os.DevNull, []string{events}, true)); len(problems) != 1 || !strings.Contains(problems[0], sample) {
+		t.Errorf("the problems are %q", problems)
+	}
+}

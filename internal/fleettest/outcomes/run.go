@@ -17,6 +17,7 @@ const modulePath = "lull.example/lull/"
 // A run is what the events of `go test -json` say.
 type run struct {
 	skips   []skip
+	idle    []string            // the folders in which -run matched no test
 	folders map[string][]string // by test, those that have a test of that name
 }
 
@@ -40,10 +41,13 @@ func (r *run) add(events string) {
 	for line := range strings.Lines(events) {
 		var event struct{ Action, Package, Test, Output string }
 		err := json.Unmarshal([]byte(line), &event)
+		folder := strings.TrimPrefix(event.Package, modulePath)
+		if event.Test == "" && strings.HasSuffix(event.Output, "[no tests to run]\n") {
+			r.idle = append(r.idle, folder)
+		}
 		if err != nil || event.Test == "" { // build errors are not JSON, and `go test` has failed for them already
 			continue
 		}
-		folder := strings.TrimPrefix(event.Package, modulePath)
 		key := [2]string{folder, event.Test}
 		switch event.Action {
 		case "run":
