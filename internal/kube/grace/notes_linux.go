@@ -7,6 +7,7 @@
 package grace
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -47,6 +48,18 @@ func (n Notes) EndAfter(left time.Duration) error {
 		return err
 	}
 	return n.Write(container, self.Start, int64(left))
+}
+
+// Started returns a number that differs for each start of the caller's container, which a pod's notes outlast.
+// It goes by cgroups, since the caller may not read the namespaces of another user's process.
+func Started() (uint64, error) {
+	cgroupOf := func(pid int) (string, error) {
+		text, err := proc.Read(pid, "cgroup")
+		return string(text), err
+	}
+	own, ownErr := cgroupOf(os.Getpid())
+	firsts, err := firstProcesses(cgroupOf)
+	return firsts[own].Start, errors.Join(ownErr, err)
 }
 
 // asked returns the time that EndAfter gave the container of a process.

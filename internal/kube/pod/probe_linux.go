@@ -21,6 +21,23 @@ func forgetProbes(notes grace.Notes, container string) {
 	}
 }
 
+// awaitDelay returns once so much fleet time has passed since a container's first probe.
+func awaitDelay(ctx context.Context, now fleetClock, notes grace.Notes, container string, delay time.Duration) error {
+	started, err := grace.Started()
+	if err != nil {
+		return err
+	}
+	note := container + ".started"
+	var noted uint64
+	var first time.Duration
+	if !notes.Read(note, &noted, &first) || noted != started {
+		first = now()
+		_ = notes.Write(note, started, int64(first)) // a full disk must not fail the probe
+	}
+	now.sleep(ctx, min(delay, first+delay-now()))
+	return nil
+}
+
 // runProbe gives kubelet one verdict. Kubelet counts a probe's period in real time, so it has a try waiting at each resume.
 // After a failure, the next try therefore waits for a period of fleet time. Otherwise a few steps would use up the threshold.
 func runProbe(ctx context.Context, now fleetClock, notes grace.Notes, args []string, parse func([]string) (action, error)) error {
@@ -29,6 +46,7 @@ func runProbe(ctx context.Context, now fleetClock, notes grace.Notes, args []str
 	kind := flags.String("kind", "", "startup, liveness or readiness")
 	timeout := flags.Duration("timeout", 0, "the probe's own timeout")
 	period := flags.Duration("period", 0, "the probe's period")
+	delay := flags.Duration("delay", 0, "the probe's initial delay")
 	threshold := flags.Int("threshold", 0, "after how many failures kubelet stops the container, if the probe has a grace period of its own")
 	ownGrace := flags.Duration("grace", 0, "that grace period")
 	err := flags.Parse(args)
@@ -36,6 +54,9 @@ func runProbe(ctx context.Context, now fleetClock, notes grace.Notes, args []str
 		return errors.Join(err, errUsage)
 	}
 	act, err := parse(flags.Args())
+	if err == nil && (*delay > 0 || *kind == "startup") { // a startup probe runs first, and the others' delays count from then
+		err = awaitDelay(ctx, now, notes, *container, *delay)
+	}
 	if err != nil {
 		return err
 	}

@@ -84,6 +84,19 @@ func TestFailuresAreAPeriodOfFleetTimeApart(t *testing.T) {
 	}
 }
 
+func TestAnInitialDelayCountsFleetTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		notes, began, now := grace.Notes(t.TempDir()), time.Now(), pausedClock(time.Second, time.Minute+time.Second)
+		must.Succeed(t, notes.Write("web.started", must.Get(grace.Started())+1, int64(-time.Hour))) // before a restart
+		for range 2 {
+			_ = runProbe(t.Context(), now, notes, strings.Fields("-container=web -kind=liveness -timeout=1s -delay=20s check"), failing)
+			if took := time.Since(began).Round(time.Second); took != 80*time.Second {
+				t.Errorf("with a delay of 20 s and a pause of 60, a verdict came after %v", took)
+			}
+		}
+	})
+}
+
 func TestAHooksCommandJoinsTheFleet(t *testing.T) {
 	socket, hook := filepath.Join(t.TempDir(), "agent"), []string{"exec", "sleep", "10"}
 	if got := inFleet(hook, socket, "web-hook", "permit"); !slices.Equal(got, hook) {

@@ -37,6 +37,10 @@ func (e Enroller) rewriteProbes(pod *core.Pod, c *core.Container) {
 			kube.Helper, "probe", "-container=" + c.Name, "-kind=" + kind,
 			fmt.Sprintf("-timeout=%ds", max(probe.TimeoutSeconds, 1)), fmt.Sprintf("-period=%ds", cmp.Or(probe.PeriodSeconds, usualPeriod)),
 		}
+		if probe.InitialDelaySeconds > 0 {
+			command = append(command, fmt.Sprintf("-delay=%ds", probe.InitialDelaySeconds))
+			probe.InitialDelaySeconds = 0
+		}
 		if grace := probe.TerminationGracePeriodSeconds; grace != nil && *grace > 0 {
 			command = append(command, fmt.Sprint("-threshold=", cmp.Or(probe.FailureThreshold, usualThreshold)), fmt.Sprintf("-grace=%ds", *grace))
 			probe.TerminationGracePeriodSeconds = e.lengthened(pod, *grace)

@@ -109,12 +109,13 @@ func TestSidecarsAndProbesKeepTheirOwnGracePeriods(t *testing.T) {
 metadata: {name: job}
 spec:
   initContainers: [{name: first, restartPolicy: Always}, {name: second, restartPolicy: Always, lifecycle: {preStop: {httpGet: {port: 80, path: "/$(X)$$"}}}}]
-  containers: [{name: work, livenessProbe: {tcpSocket: {port: 80}, terminationGracePeriodSeconds: 7}}]`))))
+  containers: [{name: work, livenessProbe: {tcpSocket: {port: 80}, terminationGracePeriodSeconds: 7, initialDelaySeconds: 9}}]`))))
 	command := func(c core.Container) string { return strings.Join(c.Lifecycle.PreStop.Exec.Command[3:], " ") }
 	if first, second := command(pod.Spec.InitContainers[1]), command(pod.Spec.InitContainers[2]); first != "-grace=30s -turn=2" || second != "-grace=30s -turn=1 http  80 /$(X)$$" {
 		t.Errorf("the sidecars' hooks are %q and %q", first, second)
 	}
-	if probe := pod.Spec.Containers[0].LivenessProbe; *probe.TerminationGracePeriodSeconds < 607 || !slices.Contains(probe.Exec.Command, "-grace=7s") {
+	if probe := pod.Spec.Containers[0].LivenessProbe; *probe.TerminationGracePeriodSeconds < 607 || probe.InitialDelaySeconds > 0 ||
+		!strings.Contains(strings.Join(probe.Exec.Command, " "), "-delay=9s -threshold=3 -grace=7s") {
 		t.Errorf("the probe is %v", probe)
 	}
 }
