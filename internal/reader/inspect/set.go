@@ -65,6 +65,8 @@ func (x *setter) plan(value string) error {
 		return fmt.Errorf("%s is not in its map, and lull runs no code in the service, so it cannot add a key", x.name)
 	case x.mem.File.IsConstant(x.mem.ToSymbols(to.Addr)):
 		return fmt.Errorf("%s is a constant of the program", x.name)
+	case x.MayBeString(to.Addr, to.Size()):
+		return fmt.Errorf("cannot set %s: %w", x.name, values.ErrMayBeString)
 	case expr.IsShape(to.Type) && len(values.PointerWords(x.image().Program, to.Type, values.MaxNew)) > 0 && strings.TrimSpace(value) != "nil":
 		return x.missingValue("the type of "+x.name, errOptimised)
 	}
@@ -110,6 +112,12 @@ func (x *setter) Region(addr uint64) (values.Region, error) {
 		return values.Freed, err
 	}
 	return values.Heap, err
+}
+
+// IsInBinary reports whether an address is that of a global or a constant.
+func (x *setter) IsInBinary(addr uint64) bool {
+	addr = x.mem.ToSymbols(addr)
+	return x.mem.File.At(addr).Image.Contains(addr)
 }
 
 // Outlives implements values.Space. Only unoptimised code keeps each variable in a slot of its own.

@@ -31,6 +31,8 @@ type Space interface {
 	Region(addr uint64) (Region, error)
 	// Outlives reports whether one variable on a stack is sure to last as long as another.
 	Outlives(variable, other uint64) bool
+	// MayBeString reports whether some bytes of a slice may also be those of a string.
+	MayBeString(addr, size uint64) bool
 }
 
 // MaxNew bounds the bytes that one assignment writes, and those that it adds to a process.
@@ -46,6 +48,9 @@ type Assignment struct {
 	to      expr.Value
 	onStack bool
 }
+
+// ErrMayBeString refuses an assignment that might change a string, or let the program do so.
+var ErrMayBeString = errors.New("the compiler may have let those bytes be a string's too: assign a new slice, or use a frame of the program's own code from `lull build`")
 
 var (
 	errAllocates = errors.New("that needs a new object in the service's heap, and lull runs no code there: use one that the service has")
@@ -175,6 +180,9 @@ func (a *Assignment) pointer(out *target.Bytes, at uint64, inner expr.Value, fix
 		}
 		return errAllocates
 	}
+	if !fixed && inner.Type != nil && a.space.MayBeString(inner.Addr, inner.Size()) && !a.isResliced(inner) {
+		return ErrMayBeString
+	}
 	switch region, err := a.space.Region(inner.Addr); {
 	case err != nil || region == Elsewhere:
 		return err
@@ -206,12 +214,20 @@ func (a *Assignment) staysOnStack(at uint64, inner expr.Value) bool {
 	if inner.Type == nil {
 		return false
 	}
-	if is[*types.Slice](a.to.Type) {
-		if whole, _ := referent(a.to); old <= inner.Addr && inner.Addr+inner.Size() <= old+whole.Size() {
-			return true
-		}
+	return a.isResliced(inner) || !hasPointers(inner) && a.space.Outlives(inner.Addr, old)
+}
+
+// isResliced reports whether the variable is a slice that has some elements already.
+func (a *Assignment) isResliced(elements expr.Value) bool {
+	if !is[*types.Slice](a.to.Type) {
+		return false
 	}
-	return !hasPointers(inner) && a.space.Outlives(inner.Addr, old)
+	whole, _ := referent(a.to)
+	return encloses(whole, elements)
+}
+
+func encloses(whole, part expr.Value) bool {
+	return whole.Addr <= part.Addr && part.Addr+part.Size() <= whole.Addr+whole.Size()
 }
 
 func (a *Assignment) keep(out *target.Bytes, at uint64, v expr.Value) error {

@@ -1,0 +1,60 @@
+package inspect
+
+import (
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/base/must"
+)
+
+func TestASetDoesWhatGoWouldOrIsRefused(t *testing.T) {
+	t.Parallel()
+	const sharesBytes = "a string's too"
+	for build, cases := range map[string][]struct{ function, statements, refusal, result string }{
+		"default": {
+			{"initial", "data[0] = 'X'", "", "aaX"},
+			{"initial", "l.body[0] = 'X'", "", "aaX"},
+			{"overwrite", "into = from", "", "yy"},
+		},
+		"plain": {
+			{"initial", "data[0] = 'X'", sharesBytes, "aaa"},
+			{"initial", "l.body[0] = 'X'", sharesBytes, "aaa"},
+			{"overwrite", "scratch[1] = '!'", "", "y!"},
+		},
+		"unoptimised": {
+			{"initial", "data[0] = 'X'", sharesBytes, "aaa"},
+			{"initial", "data = data[1:]", "", "aaa"},
+			{"initial", `data = []byte("X")`, "", "aaX"},
+			{"overwrite", "into = from", sharesBytes, "y."},
+			{"overwrite", "into[1] = '!'", "", "y!"},
+		},
+	} {
+		t.Run(build, func(t *testing.T) {
+			t.Parallel()
+			r := &trial{T: t, build: build, dir: t.TempDir()}
+			must.Succeed(t, written("sets").Write(r.dir))
+			r.compile()
+			for _, c := range cases {
+				t.Run(c.statements, func(t *testing.T) {
+					x := r.start(t)
+					hit := x.stopAt(markIn("sets", c.function), c.function)
+					place := x.frames(hit)[0].Place
+					var err error
+					for statement := range strings.SplitSeq(c.statements, "; ") {
+						must.Succeed(t, err)
+						variable, value, _ := strings.Cut(statement, " = ")
+						_, err = x.Set(place, variable, value)
+					}
+					if c.refusal == "" {
+						must.Succeed(t, err)
+					} else {
+						wantError(t, err, c.refusal)
+					}
+					must.Succeed(t, x.traps.Disarm(hit.Breakpoint))
+					x.release(hit)
+					equal(t, "the result", x.answer(), c.result)
+				})
+			}
+		})
+	}
+}
