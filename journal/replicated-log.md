@@ -63,7 +63,7 @@ The cost is that a member which restarts while another is down waits, even if it
 
 Two members need both to commit, as they did beside a dead third. What is lost is this: a member that was cut off for over 10 s cannot stand in for another that fails before it has been added again.
 
-A sole voter need not wait for a member that has yet to vote, and the leader drops such a member after 5 s of silence. Otherwise a join that failed would have blocked the founder's next start.
+A sole voter need not wait for a member that has yet to vote, and the leader drops such a member after 5 s of silence, and [goes on without a log](bugs/failed-join-blocks-recover.md). Otherwise a join that failed would have blocked the founder's next start.
 
 ## Fencing
 

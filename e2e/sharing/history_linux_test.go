@@ -3,6 +3,7 @@ package sharing
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -142,6 +143,7 @@ func TestARestoreInALostMembersPlaceIsRefusedWhileTheOthersLead(t *testing.T) {
 func TestARestoredFleetWaitsForAHostThatIsNewerThanItsBackup(t *testing.T) {
 	t.Parallel()
 	c := countersOn(t, 1)
+	awaitRoster(t, c.Hosts[0], 1)
 	file := c.saveBackup()
 	newer := rig.Must(c.AddHost(t.Context()))
 	c.launch(newer, "counter-newer", counterProgram())
@@ -170,4 +172,57 @@ func TestASecondCoordinatorWaitsForTheEndOfAPause(t *testing.T) {
 	})
 	c.Admin.Do("continue")
 	rig.Check(t, c.AwaitCoordinators(t.Context()))
+}
+
+func TestChangesThatAFullDiskRefusedOutliveARestartAndAJoin(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	ada, witness := c.Invite("ada", api.RoleDebug), c.Hosts[0]
+	c.Admin.Do("break", "counter", "main.serve", "--log", "cleared")
+	key := rig.Must(os.ReadFile(home.Home(c.Coordinator.Home).Identity()))
+	rig.FillDisk(t, c.Coordinator.Pid)
+	c.Admin.Do("clear", "1")
+	c.Admin.Do("revoke", "ada")
+	c.Admin.Do("break", "counter", "main.serve", "--log", "stays")
+	crashAgent(t, witness)
+	c.Coordinator.Crash()
+	rig.Check(t, os.WriteFile(home.Home(c.Coordinator.Home).Identity(), key, 0o600))
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
+	rig.Must(c.AddHost(t.Context()))
+	rig.Check(t, witness.Restart())
+	c.awaitProcesses(1)
+	if got := c.logMessages(); !slices.Equal(got, []string{"stays"}) {
+		t.Errorf("the breakpoints are %q", got)
+	}
+	ada.Refused("was revoked", "status")
+}
+
+func TestADamagedDatabaseIsNotCalledSaved(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 0)
+	c.fillAudit(1)
+	c.Invite("unmistakable", api.RoleDebug)
+	c.fillAudit(200)
+	path := home.Home(c.Coordinator.Home).CoordinatorDB()
+	file := rig.Must(os.OpenFile(path, os.O_WRONLY, 0))
+	defer file.Close()
+	for _, at := range regexp.MustCompile("debug unmistakable").FindAllIndex(rig.Must(os.ReadFile(path)), -1) {
+		rig.Must(file.WriteAt([]byte("D"), int64(at[0])))
+	}
+	if said, err := c.Run(t.Context(), "backup", filepath.Join(c.Dir, "backup")); err == nil {
+		t.Errorf("it says %q", said)
+	}
+}
+
+func TestANewLeaderNamesTheHostsWhoseProcessesItLacks(t *testing.T) {
+	c := startCounters(t)
+	crashAgent(t, c.Hosts[1])
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitProcesses(1)
+	for _, command := range [][]string{{"goroutines", "*", "--json"}, {"snapshot", "--group", "counter", "--json"}, {"hits", "--json"}} {
+		if said := c.Admin.Do(command...); !strings.Contains(said, "any processes on h2 are missing") {
+			t.Errorf("%q says %s", command, said)
+		}
+	}
 }

@@ -85,7 +85,8 @@ type Crash struct {
 type Coordinator struct {
 	Address string `json:"address"`
 	Leader  bool   `json:"leader"`
-	Ready   bool   `json:"ready"` // it has caught up, and votes
+	Ready   bool   `json:"ready"`          // it has caught up, and votes
+	Disk    string `json:"disk,omitempty"` // why it has no room for snapshots
 }
 
 // An Outsider is a pod, a container or a node that runs on real time, and will notice a pause.

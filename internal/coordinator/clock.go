@@ -58,7 +58,7 @@ func (c *coordinator) followClock(ctx context.Context) {
 		c.floor.Tell(event)
 		c.metrics.Observe(status)
 		c.costs.Sample(ctx)
-		c.clock.UpdateDemand(0)                                       // a host may have come or gone
+		c.clock.UpdateDemand(0)                                                                      // a host may have come or gone
 		if status.Epoch != epoch || status.CatchingUp != catchingUp || status.Declined != declined { // the epoch rises if the hosts know a later one
 			epoch, catchingUp, declined = status.Epoch, status.CatchingUp, status.Declined
 			c.db.Post(func(tx *store.Tx) {

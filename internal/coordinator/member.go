@@ -19,6 +19,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/blobs"
@@ -175,6 +176,7 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 		Dial:       func(address string) *rpc.Client { return rpc.NewClient(address, peer.Coordinator, peer.Secret) },
 		Guard:      access.CoordinatorsOnly(m.issuer),
 		Unanswered: m.hail,
+		CheckRoom:  m.checkRoom,
 		IsPaused:   m.isPaused,
 	})
 	m.front.member, m.front.toLeader = m.Member, rpc.NewTransport(peer.Coordinator)
@@ -225,4 +227,13 @@ func (m *member) rememberRevocations(ctx context.Context) {
 func (m *member) isPaused() bool {
 	present := m.floor.Load()
 	return present != nil && present.State().State != api.Running
+}
+
+// checkRoom fails while no snapshot would fit.
+func (m *member) checkRoom() error {
+	folder := m.config.Home.Snapshots()
+	if _, err := os.Stat(folder); err != nil { // it is made with its first file
+		folder = string(m.config.Home)
+	}
+	return statefile.CheckRoom(folder, 0, "snapshots")
 }

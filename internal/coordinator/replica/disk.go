@@ -4,21 +4,69 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
+	"github.com/hashicorp/raft"
+
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/base/store"
 )
+
+// diskPeriod is how often a leader looks at its disk, of which Raft's own writes show too little.
+const diskPeriod = 2 * electionTimeout
 
 // A diskWatch counts the writes that are overdue.
 type diskWatch struct{ overdue atomic.Int32 }
 
+// probeDisk has Raft write if a file of its own is slow to, so that a leader falls silent though only snapshots or binaries wait for its disk.
+func (t *Term) probeDisk() {
+	for notify.Sleep(t.Ctx, diskPeriod); t.Ctx.Err() == nil; notify.Sleep(t.Ctx, diskPeriod) {
+		slow := time.AfterFunc(electionTimeout, func() { _ = t.propose(nil) }) // it fails only with the term
+		if draft, err := statefile.Begin(filepath.Dir(t.DB.Path())); err == nil {
+			_, _ = draft.Write([]byte{0}) // a full disk is for watchRoom
+			_ = errors.Join(draft.Sync(), draft.Close())
+		}
+		slow.Stop()
+	}
+}
+
+// lackOfRoom says why this member could store no more as the leader, if that is so.
+func (m *Member) lackOfRoom() string {
+	if m.config.CheckRoom != nil {
+		if err := m.config.CheckRoom(); err != nil {
+			return err.Error()
+		}
+	}
+	return ""
+}
+
+// watchRoom hands the lead to a member that has room, if this one has none. Its databases may have free pages for long after that.
+func (t *Term) watchRoom() {
+	m := t.member
+	for ; t.Ctx.Err() == nil; notify.Sleep(t.Ctx, diskPeriod) {
+		if m.lackOfRoom() == "" || m.isPaused() {
+			continue
+		}
+		for _, other := range t.Coordinators(t.Ctx) {
+			if other.Ready && !other.Leader && other.Disk == "" && m.lackOfRoom() != "" { // they may share a disk
+				slog.Warn("this coordinator's disk is full, so it hands the lead over", "to", other.Address)
+				_ = t.change(func() raft.Future { // or else it tries again
+					return t.raft.LeadershipTransferToServer(raft.ServerID(other.Address), raft.ServerAddress(other.Address))
+				})
+				break
+			}
+		}
+	}
+}
+
 // write stores a change for Raft, which cannot go on without it. So it tries until it succeeds or the member stops.
 func (m *Member) write(db *store.DB, change func(*store.Tx)) error {
 	watch := time.AfterFunc(stallLimit, func() {
+		m.disk.overdue.Add(1) // first, since the log may be on that disk too
 		slog.Error("the disk does not take writes; the other coordinators go on without this one", "file", db.Path())
-		m.disk.overdue.Add(1)
 	})
 	defer func() {
 		if !watch.Stop() {

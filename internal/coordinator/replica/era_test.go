@@ -122,7 +122,7 @@ func TestAJoinerThatWasDroppedAsksAgain(t *testing.T) {
 				return call != "standing"
 			})
 			admit()
-			g.until("it is admitted", isCalled.Load)
+			g.until("it has passed its gate", func() bool { return isCalled.Load() && joiner.member.Load().raft.Load() != nil })
 			heal := joiner.isolate()
 			g.awaitReady(size)
 			if size == 1 {

@@ -135,6 +135,8 @@ type answer struct {
 	LeadsAlone bool `json:"leads_alone"`
 	// Running says that it has passed the gate, and that its disk takes writes.
 	Running bool `json:"running"`
+	// Disk says why it has no room to lead, if that is so.
+	Disk string `json:"disk,omitempty"`
 	// Absent is the address of the absent member, if its state names one.
 	Absent string `json:"absent,omitempty"`
 }
@@ -178,7 +180,7 @@ func (m *Member) answerPoll(_ context.Context, from string) (a answer, err error
 		return a, nil
 	}
 	a.standing, err = log.standing(m.state.position())
-	a.Running, a.Absent = m.raft.Load() != nil && !m.isSilent(), m.absent()
+	a.Running, a.Absent, a.Disk = m.raft.Load() != nil && !m.isSilent(), m.absent(), m.lackOfRoom()
 	return a, err
 }
 

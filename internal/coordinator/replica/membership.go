@@ -211,7 +211,10 @@ func (t *Term) Coordinators(ctx context.Context) (all []api.Coordinator) {
 	answers := m.poll(ctx, voting)
 	for _, address := range m.expected() {
 		leads, a := address == m.config.Address, answers[address]
-		all = append(all, api.Coordinator{Address: address, Leader: leads, Ready: leads || a.Running && a.Applied >= at.MembersIndex})
+		if leads {
+			a.Disk = m.lackOfRoom()
+		}
+		all = append(all, api.Coordinator{Address: address, Disk: a.Disk, Leader: leads, Ready: leads || a.Running && a.Applied >= at.MembersIndex})
 	}
 	return all
 }

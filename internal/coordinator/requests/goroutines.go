@@ -68,7 +68,7 @@ func nameRequests(list api.GoroutineList, roots []*hop) {
 
 // runningGoroutines reads each goroutine at a moment of its own.
 func (c *Service) runningGoroutines(ctx context.Context, request api.GoroutinesRequest) (api.GoroutineList, error) {
-	members, err := c.Hosts.Pick(request.Process, request.Group)
+	members, lack, err := c.Stacks.Reach.Pick(request.Process, request.Group)
 	if err != nil {
 		return api.GoroutineList{}, err
 	}
@@ -91,6 +91,9 @@ func (c *Service) runningGoroutines(ctx context.Context, request api.GoroutinesR
 	}
 	if len(list.Errors) == len(members) {
 		return api.GoroutineList{}, rpc.Errorf(rpc.Failed, "%s", list.Errors[0])
+	}
+	if lack != "" {
+		list.Errors = append(list.Errors, lack)
 	}
 	for _, unread := range sites.read(ctx) {
 		list.Errors = append(list.Errors, unread.Process+": "+unread.Why)

@@ -112,12 +112,14 @@ func (s survey) find(id string) (*hop, error) {
 
 // takeGroup opens in a request's handler if the goroutine that worked for that has gone on.
 func (c *Service) takeGroup(ctx context.Context, group string) (api.Hit, error) {
+	unheard := c.Stacks.Reach.Unheard() // first, since a host may call meanwhile
 	opening, members, err := c.planGroup(ctx, group)
 	if err != nil {
 		return api.Hit{}, err
 	}
 	for {
 		hit := c.hitAt(ctx, opening)
+		hit.Note = unheard
 		check := func() error {
 			if opening.isHandler() {
 				return nil
@@ -134,7 +136,7 @@ func (c *Service) takeGroup(ctx context.Context, group string) (api.Hit, error) 
 
 // planGroup returns where a snapshot of a group opens, and its members.
 func (c *Service) planGroup(ctx context.Context, group string) (_ stage, roots []taking.Root, _ error) {
-	members, err := c.Hosts.Pick("", group)
+	members, _, err := c.Stacks.Reach.Pick("", group)
 	if err != nil {
 		return stage{}, nil, err
 	}

@@ -59,6 +59,9 @@ func (b *Backups) Read(ctx context.Context, id string) (api.BackupPart, error) {
 		if b.LacksFiles() {
 			return api.BackupPart{}, rpc.Errorf(rpc.Conflict, "the leader is still fetching snapshots or binaries from the other coordinators; try again once `lull status` calls it ready")
 		}
+		if err := b.DB.Scrub(); err != nil { // a restore would refuse the whole backup
+			return api.BackupPart{}, err
+		}
 		b.Audit.Note(access.CallerOf(ctx).Name, "backup", "")
 		id = b.begin()
 	}

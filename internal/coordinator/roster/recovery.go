@@ -128,6 +128,10 @@ func (r *Roster) vet(request hostapi.JoinRequest) error {
 			*orders = orders.WithLimitsOf(theirs)
 		case theirs.Changed > orders.Changed: // they were in force while the disk was full
 			*orders = theirs.WithLimitsOf(*orders)
+		case r.config.IsAlone(): // so may these have been, though something else has changed since the restart
+			orders.Intents = hostapi.MergeIntents(orders.Intents, theirs.Intents)
+			orders.Roster = withLaterHosts(orders.Roster, theirs.Roster, request.Name)
+			*orders = orders.WithLimitsOf(theirs)
 		}
 	})
 	if theirs.Fleet != "" && r.config.Hosts.Link(hostID(own.Roster, request.Name)) == nil { // or else it knows only what this term has told it
@@ -137,7 +141,7 @@ func (r *Roster) vet(request hostapi.JoinRequest) error {
 	return nil
 }
 
-// withLaterHosts adds to a restored roster the hosts that joined after its backup, as a caller knows them. They may still serve.
+// withLaterHosts adds to a roster from a backup or a full disk the hosts that joined later, as a caller knows them. They may still serve.
 func withLaterHosts(restored, later hostapi.Registry[hostapi.Member], caller string) hostapi.Registry[hostapi.Member] {
 	all := restored
 	for _, id := range later.IDs() {

@@ -68,6 +68,9 @@ func (t *taking) review(hit *api.Hit, moments []snapshot.Moment, ofSteps lack) {
 		t.isRetaken = t.Review(t.ctx, hit.Breakpoint, groups, shortfall)
 	}
 	notes := []string{ofSteps.note}
+	if first := t.moments[0]; first.walk.isUnheld && first.hit.Note != "" { // what a snapshot by hand is known to lack
+		notes = append(notes, first.hit.Note)
+	}
 	if len(lacks) > 0 {
 		notes = append(notes, lacks[0].note)
 	}

@@ -112,6 +112,9 @@ func (p *Printer) Status(s api.Status, all bool) {
 func (p *Printer) coordinators(s api.Status) {
 	var ready, unready []string
 	for _, c := range s.Coordinators {
+		if c.Disk != "" {
+			p.Warnf("Coordinator %s: its %s.", c.Address, c.Disk)
+		}
 		if !c.Ready {
 			unready = append(unready, c.Address)
 		} else if !c.Leader {

@@ -9,12 +9,14 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/home"
 )
 
 // A restore unpacks into one folder, and moves what was there before into another. They are in the home, and also
-// in each of its folders that is a link, since that may lead to a larger disk.
+// in each of its folders that is on another disk.
 const stagingName, asidePrefix = "restoring", "before-restore-"
 
 // contents names what a folder has, but for a restore's own folders.
@@ -28,11 +30,11 @@ func contents(folder string) (names []string, err error) {
 	return names, err
 }
 
-// isLinked reports whether a folder is a link that leads somewhere.
-func isLinked(folder string) bool {
+// isElsewhere reports whether a home's folder is a link that leads somewhere, or a volume of its own. Such a folder stays in its place.
+func isElsewhere(folder string) bool {
 	_, notLink := os.Readlink(folder)
-	_, broken := os.Stat(folder)
-	return notLink == nil && broken == nil
+	var stat unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, folder, 0, 0, &stat) == nil && (notLink == nil || stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0)
 }
 
 // stage makes an empty home, each of whose folders is on the same disk as the real one's.
@@ -40,7 +42,7 @@ func stage(h home.Home) (home.Home, error) {
 	staged := home.Home(h.Path(stagingName))
 	err := errors.Join(unstage(h), statefile.MakeFolder(string(staged)))
 	for _, folder := range folders(h) {
-		if err == nil && isLinked(folder) {
+		if err == nil && isElsewhere(folder) {
 			inner, pathErr := filepath.Abs(filepath.Join(folder, stagingName))
 			err = errors.Join(pathErr, statefile.MakeFolder(inner), os.Symlink(inner, staged.Path(filepath.Base(folder))))
 		}
@@ -76,7 +78,7 @@ func takePlace(staged, h home.Home) (err error) {
 	}
 	for _, folder := range folders(h) {
 		next := staged.Path(filepath.Base(folder))
-		if isLinked(folder) {
+		if isElsewhere(folder) {
 			kept = append(kept, filepath.Join(folder, asideName))
 			moveContents(folder, filepath.Join(folder, asideName))
 			moveContents(next, folder)

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"errors"
+	"log"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/store"
+)
+
+func (n *node) checkRoom() error {
+	if n.isFull.Load() {
+		return errors.New("disk is full")
+	}
+	return nil
+}
+
+func TestALeaderWithNoRoomHandsOverToOneThatHasSome(t *testing.T) {
+	g := newGroup(t, 3, 0)
+	full, _ := g.leader()
+	others := g.followers()
+	others[0].isFull.Store(true)
+	full.isFull.Store(true)
+	g.until("the one with room leads, and names the full one", func() bool {
+		leader, term := g.leader()
+		return leader == others[1] && slices.Contains(term.Coordinators(t.Context()), api.Coordinator{Address: full.address, Ready: true, Disk: "disk is full"})
+	})
+}
+
+type stalledWriter <-chan struct{}
+
+func (w stalledWriter) Write(text []byte) (int, error) {
+	<-w
+	return len(text), nil
+}
+
+// It changes the process's log, so it runs by itself.
+func TestAMemberFallsSilentThoughItsOwnLogStallsToo(t *testing.T) {
+	m := must.Get(Open(Config{State: must.Get(store.Open(filepath.Join(t.TempDir(), "state"), store.Migration{}))}))
+	defer m.close()
+	stall := make(chan struct{})
+	defer log.SetOutput(log.Writer())
+	defer close(stall)
+	log.SetOutput(stalledWriter(stall))
+	go func() { _ = m.write(m.state.file(), func(*store.Tx) { <-stall }) }()
+	must.Happen(t, "it falls silent", m.isSilent)
+}

@@ -1,0 +1,8 @@
+# A host's reboot undid the changes that a full disk had refused
+
+- **Found by:** a model tester of the operator's tools.
+- **How it showed:** It called the restarted coordinator before the host that had them. A cleared breakpoint was back, and a new one gone.
+- **Cause:** A host's orders counted only if they had changed last, and any join changes the coordinator's.
+- **Fix:** A lone coordinator merges the breakpoints, hosts and revocations of each host of its era into its own.
+- **Cost:** None.
+- **Test:** `TestChangesThatAFullDiskRefusedOutliveARestartAndAJoin`.
