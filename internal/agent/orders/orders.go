@@ -85,8 +85,8 @@ func (o *Copy) Set(orders hostapi.Orders) {
 		slog.Warn("cannot keep a copy of the breakpoints beside the services", "error", err)
 		_ = os.Remove(o.dir.OrdersFile()) // an old copy would win over the disk's
 	}
-	_ = o.db.Update(func(tx *store.Tx) { next.save(tx, old) }) // the disk reports its own trouble, and the coordinator has them
 	o.current.Store(&next)
+	o.db.UpdateBriefly(func(tx *store.Tx) { next.save(tx, old) }, func(error) {}) // the disk reports its own trouble, and the coordinator has them
 }
 
 func (k *knownOrders) save(tx *store.Tx, old *knownOrders) {

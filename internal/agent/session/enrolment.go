@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/base/endpoint"
@@ -49,7 +50,8 @@ type enrolmentCopy struct {
 	site hostapi.Site // of this agent
 
 	mu              sync.Mutex // taken before the disk's
-	current, stored Enrolment
+	current, posted Enrolment
+	hasFailed       atomic.Bool // some write has, and so the next edit writes again
 }
 
 func openEnrolment(db *store.DB, h home.Home) (*enrolmentCopy, error) {
@@ -58,7 +60,7 @@ func openEnrolment(db *store.DB, h home.Home) (*enrolmentCopy, error) {
 	container, containerErr := os.Readlink("/proc/self/ns/pid")
 	folder, folderErr := filepath.EvalSymlinks(string(h))
 	site := hostapi.Site{Machine: strings.TrimSpace(string(boot)) + " " + container, Home: folder}
-	return &enrolmentCopy{db: db, site: site, current: stored, stored: stored}, cmp.Or(err, bootErr, containerErr, folderErr)
+	return &enrolmentCopy{db: db, site: site, current: stored, posted: stored}, cmp.Or(err, bootErr, containerErr, folderErr)
 }
 
 func (e *enrolmentCopy) get() Enrolment {
@@ -70,8 +72,10 @@ func (e *enrolmentCopy) get() Enrolment {
 func (e *enrolmentCopy) edit(change func(*Enrolment)) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if change(&e.current); e.current != e.stored && enrolments.Save(e.db, enrolmentKey, e.current) == nil {
-		e.stored = e.current
+	if change(&e.current); e.current != e.posted || e.hasFailed.Swap(false) {
+		posted := e.current
+		e.posted = posted
+		e.db.UpdateBriefly(func(tx *store.Tx) { enrolments.Put(tx, enrolmentKey, posted) }, func(err error) { e.hasFailed.CompareAndSwap(false, err != nil) })
 	}
 }
 
@@ -161,8 +165,7 @@ func (s *Session) IsCurrent() bool {
 	return id != 0 && cmp.Or(s.Enrolment().Site, s.enrolment.site) == s.enrolment.site
 }
 
-// thisBoot leaves out what it cannot read. Many containers have no machine id.
-// ThisBoot is the machine's present one.
+// ThisBoot leaves out what it cannot read. Many containers have no machine id.
 func ThisBoot() hostapi.Boot {
 	machine, _ := os.ReadFile("/etc/machine-id")
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")

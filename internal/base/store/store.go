@@ -15,6 +15,8 @@ import (
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+
+	"lull.example/lull/internal/base/notify"
 )
 
 // troubleLasts is how long a failed write is reported. Small writes may succeed on a full disk, so they prove nothing.
@@ -28,6 +30,7 @@ var (
 
 // A DB is an open file. It is safe for concurrent use.
 type DB struct {
+	stall notify.Stall // see UpdateBriefly
 	*openFile
 	through func(change func(*Tx)) error // see Through
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"os/signal"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"lull.example/lull/internal/agent/processes"
 	"lull.example/lull/internal/agent/watchdog"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/logqueue"
 	"lull.example/lull/internal/coordinator"
 	"lull.example/lull/internal/coordinator/inquest"
 	"lull.example/lull/internal/coordinator/snapshots"
@@ -29,6 +31,9 @@ import (
 
 // untilSignal runs a daemon until SIGINT or SIGTERM.
 func untilSignal(cmd *cobra.Command, run func(context.Context) error) error {
+	// A daemon goes on whether its log's reader ends or hangs.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	log.SetOutput(logqueue.New(os.Stderr))
 	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	if err := run(ctx); ctx.Err() == nil || !errors.Is(err, context.Canceled) {

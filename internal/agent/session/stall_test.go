@@ -1,0 +1,27 @@
+package session
+
+import (
+	"testing"
+
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hostapi"
+)
+
+func TestAStalledDiskHoldsUpNeitherTheEnrolmentNorTheOrders(t *testing.T) {
+	config := newConfig(t, fakeHost{})
+	enrolment := must.Get(openEnrolment(config.DB, config.Home))
+	mended := make(chan struct{})
+	config.DB.Post(func(*store.Tx) { <-mended }, func(error) {})
+	enrolment.edit(func(e *Enrolment) { e.ID = 7 })
+	enrolment.edit(func(e *Enrolment) { e.ID = 8 })
+	config.Orders.Set(hostapi.Orders{Fleet: "next"})
+	if enrolment.get().ID != 8 || config.Orders.Get().Fleet != "next" {
+		t.Error("the changes are not in use")
+	}
+	close(mended)
+	config.DB.Settle()
+	if stored := must.Get(enrolments.Load(config.DB, enrolmentKey)); stored.ID != 8 {
+		t.Errorf("the disk has %+v", stored)
+	}
+}

@@ -1,0 +1,16 @@
+package store
+
+import "time"
+
+// briefWait is far longer than a write takes on a sound disk.
+const briefWait = 500 * time.Millisecond
+
+// UpdateBriefly is Post, and waits like Update unless the disk has stalled.
+func (db *DB) UpdateBriefly(change func(*Tx), done func(error)) {
+	over := make(chan struct{})
+	db.Post(change, func(err error) {
+		done(err)
+		close(over)
+	})
+	db.stall.Await(over, briefWait)
+}
