@@ -1,10 +1,12 @@
 package home
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"slices"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/ticket"
@@ -41,4 +43,19 @@ func (h Home) RememberCoordinators(fleet rpc.Fingerprint, addresses []string) {
 func (h Home) ClientFor(t ticket.Ticket) *rpc.Client {
 	remember := func(addresses []string) { h.RememberCoordinators(t.Coordinator, addresses) }
 	return rpc.NewGroupClient(t.Addresses(), h.Coordinators(t.Coordinator), t.Coordinator, t.Secret, remember)
+}
+
+// RunsCoordinator reports whether the coordinator that has logged this home in is listening.
+func (h Home) RunsCoordinator(ctx context.Context) bool {
+	own, err := h.Ticket()
+	if err != nil || !exists(h.Identity()) {
+		return false
+	}
+	if issuer, err := ticket.OpenIssuer(h.Identity()); err != nil || issuer.Identity.Fingerprint != own.Coordinator {
+		return false
+	}
+	client := rpc.NewClient(own.Address, own.Coordinator, own.Secret)
+	defer client.Close()
+	_, err = api.WhoAmI.Call(ctx, client, api.None{})
+	return err == nil || rpc.CodeOf(err) == rpc.Misdirected
 }

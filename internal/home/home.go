@@ -113,10 +113,17 @@ func (h Home) Logout(own rpc.Fingerprint) error {
 	if t, err := h.Ticket(); err == nil && t.Coordinator == own {
 		return os.Remove(h.login())
 	}
-	if !exists(h.login()) {
+	return keepAsOld(h.login())
+}
+
+// KeepHostTicket moves the agent's ticket to host-ticket.old, in the way of Logout.
+func (h Home) KeepHostTicket() error { return keepAsOld(h.HostTicket()) }
+
+func keepAsOld(path string) error {
+	if !exists(path) {
 		return nil
 	}
-	kept := h.login() + ".old"
+	kept := path + ".old"
 	free := kept
 	for n := 1; exists(free); n++ {
 		free = fmt.Sprint(kept, ".", n)
@@ -126,7 +133,7 @@ func (h Home) Logout(own rpc.Fingerprint) error {
 			return err
 		}
 	}
-	return os.Rename(h.login(), kept)
+	return os.Rename(path, kept)
 }
 
 func exists(path string) bool {

@@ -35,6 +35,9 @@ func (s *supervisor) runFleet(ctx context.Context, processes []fleetfile.Process
 	}
 	coordinatorHome := home.Home(s.Home.Path(coordinatorFolder))
 	own, _ := coordinatorHome.Ticket() // there is none at first
+	if err := takeFromOtherFleet(ctx, s.Home, own.Coordinator); err != nil {
+		return err
+	}
 	if err := s.Home.Logout(own.Coordinator); err != nil {
 		return err
 	}
