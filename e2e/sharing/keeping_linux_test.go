@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -32,4 +33,21 @@ func TestNoSnapshotWithOneCopyIsConfirmed(t *testing.T) {
 	rig.Check(t, c.leader().LoseDisk())
 	c.leader()
 	rig.Until(t, "the lost snapshot leaves its breakpoint", func() bool { return awaitHits(c.Admin, 2)[0].LetGo })
+}
+
+func TestALeaderThatCannotTakeASnapshotHandsOver(t *testing.T) {
+	c := startThree(t)
+	first, cramped, behind := c.leader(), c.followers()[0], c.followers()[1]
+	rig.Check(t, os.WriteFile(home.Home(cramped.Home).Snapshots(), nil, 0o600))
+	id := c.takeSnapshot("word")
+	behind.Crash()
+	c.Admin.Do("break", "counter", "main.serve", "--capture") // which only the cramped follower's log has, so that one wins
+	rig.Check(t, first.LoseDisk())
+	rig.Check(t, behind.Restart())
+	rig.Check(t, first.Restart())
+	c.leader()
+	rig.Until(t, "the snapshot can be read", func() bool {
+		got, _ := c.Run(t.Context(), "print", "word", "--hit", id) // it fails until the lead has moved
+		return strings.Contains(got, `"word"`)
+	})
 }

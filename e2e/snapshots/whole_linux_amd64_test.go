@@ -1,6 +1,7 @@
 package snapshots
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -72,4 +73,17 @@ func TestAStopThatWasKeptStaysPublicWhenItsHoldRunsOut(t *testing.T) {
 	has(t, answer(), "24c7")
 	rig.Must(a.Until(t.Context(), func(s api.Status) bool { return strings.Contains(s.Notice, "its stop was kept") }))
 	equal(t, "what a colleague reads", bob.Do("goroutines", "--hit", hit), want)
+}
+
+// A plain build has its libraries' constants only in their source.
+func TestASavedSnapshotHasItsBuildsSource(t *testing.T) {
+	t.Parallel()
+	f := rig.Start(t, fleettest.Config{Hosts: 1})
+	u, file := f.Admin, filepath.Join(f.Dir, "saved")
+	b := rig.Ask[api.Breakpoint](u, "break", "attic", "main.visit", "--snapshot")
+	rig.Must(f.Hosts[0].Launch("attic", "attic", rig.Program("go", "e2e/snapshots/testdata/attic"), "0"))
+	hit := awaitStored(u, awaitHits(u, b.ID)[0])
+	rig.Until(t, "its source is kept", func() bool { return len(rig.Must(filepath.Glob(filepath.Join(u.Home, "sources", "*.libraries")))) > 0 })
+	u.Do("save", "--hit", hit.ID, file)
+	has(t, u.Do("open", file, "print", "time.Kitchen"), "3:04PM")
 }

@@ -17,6 +17,7 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/token"
 )
 
 const (
@@ -126,7 +127,7 @@ func (g *glance) forkAll(traced *image.Image) error {
 	replies := callerSearch{pass: v}
 	defer replies.releaseReplies()
 	replies.holdReply(traced.Chain)
-	g.prolongHold()
+	g.prolongHold(traced.Chain.Request)
 	var ownErr error
 	var own sync.WaitGroup
 	own.Go(func() {
@@ -158,7 +159,7 @@ func (g *glance) release() {
 }
 
 // prolongHold gives a held reply whatever is left of its request's wait.
-func (g *glance) prolongHold() {
+func (g *glance) prolongHold(request token.Request) {
 	v, local := g.pass, g.pass.Member.Local
 	records, err := local.CallRecords(local)
 	if err != nil || local.Clocks == nil {
@@ -166,7 +167,7 @@ func (g *glance) prolongHold() {
 	}
 	_, now := local.Clocks() // first, so that a stall between the two readings grants too little
 	left := v.intent.SnapshotWait() - (v.hits.fleetTime() - g.began)
-	_ = records.HoldRepliesUntil(local, now+int64(left)) // it fails only if the process has gone
+	_ = records.HoldReplyUntil(local, request, now+int64(left)) // it fails only if the process has gone
 }
 
 // keep makes a snapshot of a pass that is a hit, and lists it. Otherwise it says why not.

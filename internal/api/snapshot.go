@@ -56,7 +56,12 @@ type SavedRequest struct {
 	Hit    string `json:"hit"`
 	Build  string `json:"build,omitempty"`
 	Offset int64  `json:"offset"`
+	// Source, if it is one of SourceParts, asks for that part of the build's source. A part that was not kept has no data.
+	Source string `json:"source,omitempty"`
 }
+
+// SourceParts names the parts of a build's source: the program's own files, and its libraries'.
+var SourceParts = []string{".own", ".libraries"}
 
 // A SavedPart has no data at the end of its file.
 type SavedPart struct {

@@ -31,13 +31,14 @@ const (
 // SourceParts has them all.
 var SourceParts = []SourcePart{OwnSource, LibrarySource}
 
-func (s Sources) path(id target.BuildID, part SourcePart) string {
+// Path returns where a part is, if it has been kept.
+func (s Sources) Path(id target.BuildID, part SourcePart) string {
 	return filepath.Join(string(s), string(id)+string(part))
 }
 
 // Has reports whether a part has been kept.
 func (s Sources) Has(id target.BuildID, part SourcePart) bool {
-	_, err := os.Stat(s.path(id, part))
+	_, err := os.Stat(s.Path(id, part))
 	return err == nil
 }
 
@@ -69,7 +70,7 @@ func (s Sources) put(id target.BuildID, part SourcePart, fill func(io.Writer) er
 	if err := fill(draft); err != nil {
 		return err
 	}
-	return draft.Commit(s.path(id, part))
+	return draft.Commit(s.Path(id, part))
 }
 
 func pack(to io.Writer, files []target.SourceQuery, find func(target.SourceQuery) (string, bool, error)) error {
@@ -103,13 +104,13 @@ func (s Sources) read(id target.BuildID, part SourcePart, file string) (string, 
 	if !id.IsValid() {
 		return "", fs.ErrNotExist
 	}
-	archive, err := zip.OpenReader(s.path(id, part))
+	archive, err := zip.OpenReader(s.Path(id, part))
 	if err != nil && !errors.Is(err, zip.ErrInsecurePath) { // nothing is unpacked to its path
 		return "", err
 	}
 	defer archive.Close()
 	i := slices.IndexFunc(archive.File, func(entry *zip.File) bool { return entry.Name == file })
-	if i < 0 {
+	if i < 0 || archive.File[i].UncompressedSize64 > maxSourceBytes { // an archive in a saved snapshot may come from anyone
 		return "", fs.ErrNotExist
 	}
 	entry, err := archive.File[i].Open()

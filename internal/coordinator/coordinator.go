@@ -128,6 +128,7 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 	background.Go(func() { c.keepHouse(running, c.status.SampleClock) })
 	background.Go(func() { c.keepHouse(running, c.recovery.Import) })
 	background.Go(func() { c.keepHouse(running, c.recovery.KeepBlobs) })
+	background.Go(func() { c.keepHouse(running, c.handOverIfCramped) })
 	background.Go(func() { c.pauses.GuardStops(ctx, db) })
 	background.Go(func() { c.briefReaders(running) })
 	background.Go(func() { c.readers.PrepareAhead(running) })

@@ -14,11 +14,23 @@ func (p *Process) holdAddr(r Request) uint64 {
 // HoldReply makes the server delay its reply to a request, which keeps the
 // callers where they are, until ReleaseReply or for 20 ms. Only the goroutines
 // that write the reply wait. Both are harmless once the request has ended.
-func (p *Process) HoldReply(mem io.WriterAt, r Request) error { return p.setHold(mem, r, r.ID) }
+func (p *Process) HoldReply(mem io.WriterAt, r Request) error {
+	if p.IsReplyHeld(r) { // perhaps for longer
+		return nil
+	}
+	return p.setHold(mem, r, r.ID)
+}
 
-// HoldRepliesUntil lets the waits that begin from now on last until a time of the process's monotonic clock.
-func (p *Process) HoldRepliesUntil(mem io.WriterAt, until int64) error {
-	return writeWord(mem, p.coreAddr+uint64(unsafe.Offsetof(abi.LullCore{}.HoldUntil)), uint64(until))
+// HoldReplyUntil lets the wait for a reply that is held last until a time of the process's monotonic clock.
+func (p *Process) HoldReplyUntil(mem io.WriterAt, r Request, until int64) error {
+	if !p.IsReplyHeld(r) {
+		return nil
+	}
+	err := writeWord(mem, p.coreAddr+uint64(unsafe.Offsetof(abi.LullCore{}.HoldUntil)), uint64(until))
+	if err != nil || !p.core.hasLongHolds {
+		return err
+	}
+	return p.setHold(mem, r, ^r.ID)
 }
 
 // IsReplyHeld reports whether a HoldReply has neither been ended nor run out.
@@ -27,7 +39,7 @@ func (p *Process) IsReplyHeld(r Request) bool {
 		return false
 	}
 	held, err := readWord(p.mem, p.holdAddr(r))
-	return err == nil && held == r.ID
+	return err == nil && (held == r.ID || held == ^r.ID)
 }
 
 // ReleaseReply ends a HoldReply.

@@ -58,9 +58,13 @@ func readValue[T any](mem io.ReaderAt, addr uint64, values []T) error {
 // compatibleSince is the first version that has every field where this one has it.
 const compatibleSince = 9
 
+// longHoldsSince is the first version that tells a snapshot's hold on a reply from a capture's.
+const longHoldsSince = 10
+
 type core struct {
 	incarnation                           Incarnation
 	serves, fetches, traces, outdated     bool
+	hasLongHolds                          bool
 	stateOffset, goidOffset, statusOffset uint64
 	gSize                                 uint64 // of the part that is read
 	allGs, allGCount                      uint64
@@ -92,6 +96,7 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 		serves:       b.u64(unsafe.Offsetof(c.Serves)) != 0,
 		fetches:      version >= compatibleSince && b.u64(unsafe.Offsetof(c.Fetches)) != 0,
 		outdated:     version < compatibleSince,
+		hasLongHolds: version >= longHoldsSince,
 		traces:       b.u64(unsafe.Offsetof(c.Traces)) != 0,
 		stateOffset:  b.u64(unsafe.Offsetof(c.StateOffset)),
 		goidOffset:   b.u64(unsafe.Offsetof(c.GoidOffset)),

@@ -35,17 +35,18 @@ const (
 // A Copies copies members, and keeps the copies until they have been fetched.
 type Copies struct {
 	Lender
-	ctx      context.Context
-	orders   *orders.Copy
-	governor *governor.Governor
-	buffer   *dump.Buffer
-	leases   leases
-	early    sync.Map // of what returns a *dump.Copy, by earlyKey
-	glances  glances
-	forks    forkRoom
-	fitness  fitnesses
-	storing  pace
-	ledSince atomic.Int64 // as in the last welcome
+	ctx       context.Context
+	orders    *orders.Copy
+	governor  *governor.Governor
+	buffer    *dump.Buffer
+	leases    leases
+	early     sync.Map // of what returns a *dump.Copy, by earlyKey
+	glances   glances
+	forks     forkRoom
+	fitness   fitnesses
+	slowForks slowForks
+	storing   pace
+	ledSince  atomic.Int64 // as in the last welcome
 
 	mu    sync.Mutex
 	bases map[baseKey]*base

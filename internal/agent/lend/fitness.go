@@ -18,10 +18,27 @@ const fitnessLife = 4 * warmPeriod
 type fitness struct {
 	cgroups             string
 	spare, machineSpare int64
+	growth              int64 // the memory that the member may yet need for itself
+	mayDie              bool  // as proc.MayDieForItsFork says
 	spareTasks          int64
 	isInit              bool // of a PID namespace, so its forks end with it
 	err                 error
 	found               time.Time
+}
+
+// A service's next request may need far more memory than its last, and take that before a fork can be ended.
+const (
+	leastGrowth = 128 << 20
+	// forksShare keeps forks to one such part of the spare memory, where running out could kill the service.
+	forksShare = 8
+)
+
+// roomFor returns what the member's cgroups must have to spare for forks of some size in all.
+func (f fitness) roomFor(forks int64) int64 {
+	if isLimited := f.spare < f.machineSpare/8*7; f.mayDie && isLimited { // the two readings are of different moments
+		forks *= forksShare
+	}
+	return forks + f.growth
 }
 
 // fitnesses remembers them. Its zero value is ready.
@@ -41,6 +58,7 @@ func (t *fitnesses) of(m *members.Member, age time.Duration) fitness {
 	cgroups, _ := proc.Read(m.PID, "cgroup") // one that has ended cannot be forked anyway
 	f = fitness{
 		cgroups: string(cgroups), spare: proc.RecentSpareMemoryOf(m.PID), machineSpare: proc.MachineSpareMemory(), spareTasks: proc.SpareTasksOf(m.PID),
+		growth: max(leastGrowth, 2*proc.FootprintOf(m.PID).Peak), mayDie: proc.MayDieForItsFork(m.PID),
 		isInit: proc.InnerID(m.PID) == 1, err: freeze.CheckFork(m.PID, m.PID), found: time.Now(),
 	}
 	t.mu.Lock()
@@ -82,7 +100,7 @@ func (r *forkRoom) reserve(of fitness, size int64) (free func(), _ error) {
 	switch {
 	case len(r.forks) >= mostForks:
 		return nil, errors.New("its host is behind with earlier snapshots")
-	case of.spare < inCgroups+size/2 || of.machineSpare < 2*onMachine:
+	case of.spare < of.roomFor(inCgroups)+size/2 || of.machineSpare < 2*onMachine:
 		return nil, errors.New("it has too little memory to spare for a fork")
 	case of.spareTasks < tasks+tasksForService:
 		return nil, errors.New("it is too near its limit on processes for a fork")

@@ -28,6 +28,8 @@ import (
 const (
 	// largestFork is the most memory whose page tables the kernel copies within the 5 ms that a process may stand still.
 	largestFork = 96 << 20
+	// mostPageTables is that for the tables themselves, if their pages were only read.
+	mostPageTables = 3 << 19
 	// glanceAttempts allows for a process that is caught in an exec, or with no thread asleep. The last attempt makes no fork.
 	glanceAttempts = 3
 	// coreWait outlasts a thread's wait for its turn on full cores.
@@ -167,6 +169,12 @@ func (a *Copies) checkFork(m *members.Member) (size int64, free func(), _ error)
 	if size > largestFork {
 		return 0, nil, fmt.Errorf("its %d MiB are too many to fork unnoticed", size>>20)
 	}
+	if tables := proc.FootprintOf(m.PID).PageTables; tables > mostPageTables {
+		return 0, nil, fmt.Errorf("its %d KiB of page tables are too many to fork unnoticed", tables>>10)
+	}
+	if err := a.slowForks.check(m.Incarnation, time.Now()); err != nil {
+		return 0, nil, err
+	}
 	known := a.fitness.of(m, fitnessLife)
 	if known.spare < 8*largestFork { // it may have grown since
 		known = a.fitness.of(m, 0)
@@ -216,7 +224,7 @@ func (a *Copies) checkGlance(m *members.Member) error {
 		return nil //nolint:nilerr // it is ending
 	}
 	a.fitness.of(m, time.Second)
-	_, err = planned.SharedFiles()
+	_, err = planned.OpenFiles()
 	return cmp.Or(a.whyUnforked(m), err, planned.CheckShared())
 }
 
@@ -335,7 +343,7 @@ func (a *Copies) look(g *glimpse, request freeze.GlanceRequest) error {
 	}
 	request.Pages, request.LeastPages, request.Fork = planned.Asked, planned.Nearest, g.whyUnforked == nil
 	if request.Fork {
-		request.Unmapped, err = planned.SharedFiles()
+		request.Unmapped, err = planned.OpenFiles()
 	}
 	if request.Fork && err == nil {
 		g.size, g.free, err = a.checkFork(g.member)
@@ -349,7 +357,10 @@ func (a *Copies) look(g *glimpse, request freeze.GlanceRequest) error {
 		g.free()
 		return err
 	}
-	planned.Keep(seen.Pages, seen.Fork, g.size/4)
+	if seen.Forking > a.parkLimit() {
+		a.slowForks.note(g.member.Incarnation, seen.Forking, time.Now())
+	}
+	planned.Keep(seen.Pages, seen.Fork, leastGrowth/2)
 	g.Glance, g.rest.Threads, g.lacksPages = planned, threads, planned.NeedsPages() && len(seen.Pages) == 0
 	g.rest.Parked = slices.DeleteFunc(g.rest.Parked, func(t target.Thread) bool { return !local.Traps.IsParked(t.Hit) })
 	g.moment = hostapi.Moment{Incarnation: g.member.Incarnation, Number: uint64(time.Now().UnixNano())}

@@ -19,7 +19,7 @@ const (
 // can be made to wait, since a request is not kept at its breakpoint. Its zero value is ready.
 type Admission struct {
 	mu      sync.Mutex
-	turn    chan struct{} // full while the first in the queue waits
+	queue   *Line // whose first waits for its turn
 	next    time.Time
 	cost    time.Duration
 	notedAt time.Time
@@ -32,18 +32,18 @@ func (a *Admission) Note(cost time.Duration) {
 	a.cost, a.notedAt = min(cost, costLife/2), time.Now()
 }
 
-// Await returns when it is a new breakpoint's turn, or ctx ends. Turns come in the order of the calls.
-func (a *Admission) Await(ctx context.Context) {
+// Await returns when it is the turn of a user's new breakpoint, or ctx ends. Users take turns, as they do on the hosts.
+func (a *Admission) Await(ctx context.Context, user string) {
 	a.mu.Lock()
-	if a.turn == nil {
-		a.turn = make(chan struct{}, 1)
+	if a.queue == nil {
+		a.queue = &Line{backlog: new(Backlog), turns: 1}
 	}
 	a.mu.Unlock()
-	select {
-	case a.turn <- struct{}{}:
+	ticket := a.queue.backlog.Join(user, "")
+	defer ticket.Close()
+	if leave, err := a.queue.Enter(ctx, ticket); err == nil {
+		defer leave()
 		notify.Sleep(ctx, a.book())
-		<-a.turn
-	case <-ctx.Done():
 	}
 }
 

@@ -106,3 +106,13 @@ func TestAMemberThatCannotFetchIsNotReady(t *testing.T) {
 	must.Succeed(t, os.Remove(g.mirrors[2].path(Snapshots)))
 	until(t, "it is ready again", isReady)
 }
+
+func TestABinaryThatIsNeededAgainOutlivesARestart(t *testing.T) {
+	g, name := newGroup(t), Builds+"a"
+	must.Succeed(t, g.store(t, name, []byte("binary")).Remove(name))
+	restored := &Mirror{Home: g.mirrors[0].Home, Member: loneMember{g.mirrors[0].Member}}
+	must.Get(restored.Lead(t.Context(), g.db, nil)).Keep(func(string) bool { return true }, true)
+	if blob := must.Get(store.Read(g.db, readCatalog))[name]; !restored.has(name, blob) {
+		t.Errorf("it is deleted, or its entry is %+v", blob)
+	}
+}

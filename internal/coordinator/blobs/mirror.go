@@ -97,7 +97,7 @@ func (m *Mirror) Run(ctx context.Context) {
 // follow returns its first failure that may pass.
 func (m *Mirror) follow(ctx context.Context, all map[string]Blob) (failure error) {
 	if term := m.term.Load(); term == nil || (*term).Err() != nil {
-		m.deleteRemoved(all)
+		m.deleteRemoved(all, Snapshots, Builds, Sources)
 	}
 	for name, blob := range all {
 		if !blob.exists() {
@@ -115,13 +115,13 @@ func (m *Mirror) follow(ctx context.Context, all map[string]Blob) (failure error
 	return failure
 }
 
-func (m *Mirror) deleteRemoved(all map[string]Blob) {
+func (m *Mirror) deleteRemoved(all map[string]Blob, folders ...string) {
 	for name, at := range m.pushed.Range {
 		if time.Since(at.(time.Time)) > pushTime || all[name.(string)].isStored() {
 			m.pushed.Delete(name)
 		}
 	}
-	for _, name := range m.list(Snapshots, Builds, Sources) {
+	for _, name := range m.list(folders...) {
 		blob, isKnown := all[name]
 		_, isPushed := m.pushed.Load(name)
 		if blob.exists() || isPushed && !strings.HasPrefix(name, Snapshots) || !isKnown && !m.hasExpired(name) {

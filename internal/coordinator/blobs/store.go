@@ -35,9 +35,10 @@ type Store struct {
 	db     *store.DB
 	slots  *semaphore.Weighted
 	// isWhole says that at some time in this term the catalog lacked none of the files that Keep was given.
-	isWhole  atomic.Bool
-	changed  notify.Signal
-	checking sync.Map // the names that NoteReading has just had checked
+	isWhole   atomic.Bool
+	isCramped atomic.Bool // its disk has refused a blob that it lacks
+	changed   notify.Signal
+	checking  sync.Map // the names that NoteReading has just had checked
 
 	mu      sync.Mutex // may be taken in a transaction; nothing is taken under it
 	entries map[string]Blob
@@ -58,7 +59,7 @@ func (m *Mirror) Lead(ctx context.Context, db *store.DB, lost func(name string))
 		return nil, err
 	}
 	s := &Store{ctx: ctx, mirror: m, db: db, slots: semaphore.NewWeighted(copiesAtOnce), entries: entries, copying: map[string]*copying{}, lacking: map[string]Blob{}}
-	m.deleteRemoved(entries)
+	m.deleteRemoved(entries, Snapshots) // a binary may be needed again by now, and a leader prunes its own
 	m.term.Store(&ctx)
 	for name, blob := range entries {
 		if blob.exists() && !m.has(name, blob) {
@@ -114,6 +115,9 @@ func (s *Store) fetch(ctx context.Context, prefix string) (lost []string) {
 			continue
 		}
 		err := s.mirror.fetch(ctx, name, blob)
+		if errors.As(err, new(diskError)) {
+			s.isCramped.Store(true)
+		}
 		if isLost := errors.Is(err, errNowhere); err == nil || isLost && prefix == "" {
 			if isLost {
 				lost = append(lost, name)
@@ -138,6 +142,9 @@ func (s *Store) Lacks(prefix string) bool {
 	}
 	return false
 }
+
+// IsCramped reports whether this disk has refused some blob that it lacks, since the last call.
+func (s *Store) IsCramped() bool { return s.isCramped.Swap(false) && s.Lacks("") }
 
 // Arrivals changes whenever a blob has come to this disk from another.
 func (s *Store) Arrivals() uint64 { return s.mirror.arrivals.Load() }

@@ -94,6 +94,9 @@ func (m *Mirror) getPart(_ context.Context, request partRequest) ([]byte, error)
 // errNowhere says that every coordinator has answered, and that none has a sound copy.
 var errNowhere = errors.New("no coordinator has it")
 
+// A diskError says that this coordinator cannot take a copy, whoever has one.
+type diskError struct{ error }
+
 var errDamaged = rpc.Errorf(rpc.NotFound, "its copy does not have the right hash")
 
 // fetch returns once a blob is on the disk. The work goes on if ctx ends, since others may be waiting for it.
@@ -152,7 +155,7 @@ func (m *Mirror) fetchFromAny(ctx context.Context, name string, blob Blob) error
 			m.arrivals.Add(1)
 			return nil
 		}
-		if rpc.CodeOf(err) != rpc.NotFound {
+		if rpc.CodeOf(err) != rpc.NotFound && !errors.As(failure, new(diskError)) {
 			failure = err
 		}
 	}
@@ -169,15 +172,15 @@ func (m *Mirror) copyFrom(ctx context.Context, from first, name string, blob Blo
 	folder := filepath.Dir(m.path(name))
 	err := statefile.MakeFolder(folder)
 	if err != nil {
-		return err
+		return diskError{err}
 	}
 	err = statefile.CheckRoom(folder, blob.Size, "copies")
 	if err != nil {
-		return fmt.Errorf("the coordinator's %w", err)
+		return diskError{fmt.Errorf("the coordinator's %w", err)}
 	}
 	draft, err := statefile.Begin(folder)
 	if err != nil {
-		return err
+		return diskError{err}
 	}
 	defer draft.Close()
 	hash := sha256.New()

@@ -62,16 +62,16 @@ func (h *snapshotHistory) countRetake(breakpoint int, standing map[int]hostapi.I
 // chooseWay says how an intent's snapshots are taken, if it has any, and waits for its turn if they are forks.
 // It returns the reason if it has added the pause.
 func (c *Service) chooseWay(ctx context.Context, intent *hostapi.Intent) (whyPause string) {
+	intent.Wait = c.SnapshotWait // which also bounds what captures may add to a request
 	if !intent.Snapshot {
 		return ""
 	}
-	intent.Wait = c.SnapshotWait
 	if !intent.Stops() {
 		whyPause = c.whyPause(ctx, *intent)
 		intent.Pause = whyPause != ""
 	}
 	if !intent.Stops() {
-		c.Admission.Await(ctx)
+		c.Admission.Await(ctx, intent.Owner)
 	}
 	return whyPause
 }

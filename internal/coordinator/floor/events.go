@@ -96,6 +96,8 @@ type (
 	Withdraw struct{ Threads []hostapi.Start }
 	// RunForStep ends the pause, slowly, for a step that cannot finish inside it.
 	RunForStep struct{ Step uint64 }
+	// StepAdvanced says that the fleet's clock has moved on for a recorded step, so that step is not stalled.
+	StepAdvanced struct{ Step uint64 }
 	// Arrive shows the end of a step.
 	Arrive struct {
 		Step uint64
@@ -109,6 +111,8 @@ type (
 		Stop bool
 		// IsAgentLost says that the cause is a fault, and nothing in the program.
 		IsAgentLost bool
+		// IsCrowdedOut says that the cause is another step of the same goroutine.
+		IsCrowdedOut bool
 	}
 	// CancelStep gives up a step that could not begin.
 	CancelStep struct {

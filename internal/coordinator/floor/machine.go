@@ -114,6 +114,8 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.emit(Stop{e})
 	case Announce:
 		m.announce(e)
+	case StepAdvanced:
+		m.renewRecordedStep(e.Step)
 	case KeepPause:
 		m.keepPause(e)
 	case Adopt:

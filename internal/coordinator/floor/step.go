@@ -131,6 +131,13 @@ func (m *Machine) awaitFleet(s *step) {
 	}
 }
 
+// renewRecordedStep lets a recorded step have all its fleet time under a slow clock.
+func (m *Machine) renewRecordedStep(id uint64) {
+	if j := m.recordOf(id); j != nil {
+		j.record.step.time = allowance{end: m.now.Add(recordedStepLimit)}
+	}
+}
+
 // runForStep ends a user's pause for her step, if that needs the fleet and nothing else needs the pause.
 func (m *Machine) runForStep() {
 	if s := m.step; s != nil && s.needsFleet && !s.running && !m.jobsKeepPause() {
@@ -161,7 +168,7 @@ func (m *Machine) pace() pacer.Pace {
 // giveUpStep leaves a user with the fleet stopped, if that is asked for. Nobody would look at a record's.
 func (m *Machine) giveUpStep(e FailStep) {
 	if j := m.recordOf(e.Step); j != nil {
-		j.lostAgent = e.IsAgentLost
+		j.lostAgent = e.IsAgentLost || e.IsCrowdedOut
 	}
 	if e.Stop && m.isStep(e.Step) && m.step.running {
 		m.emit(Stop{e})

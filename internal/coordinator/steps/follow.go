@@ -146,6 +146,7 @@ func (f *following) follow(from hostapi.Followed) {
 func (c *Service) watchStep(s *floor.Step) {
 	fleetTime := func() time.Time { return time.Now().Add(-c.Clock.Status().Lag) }
 	began := fleetTime()
+	advanced := began
 	for idle := 0; ; {
 		select {
 		case <-s.Ctx.Done():
@@ -156,6 +157,10 @@ func (c *Service) watchStep(s *floor.Step) {
 		outlook := c.outlookOf(s)
 		if c.Clock.Status().Paused { // for someone else; the hosts keep the step for as long as they are asked about it
 			continue
+		}
+		if now := fleetTime(); now.Sub(advanced) > recordedStepTime/20 {
+			advanced = now
+			c.Floor.Tell(floor.StepAdvanced{Step: s.Step})
 		}
 		if idle++; outlook.Busy || !s.Follows() {
 			idle = 0

@@ -225,10 +225,22 @@ func (c *Service) enter(link *hosts.Link, report hostapi.StepReport) hostapi.Cou
 			c.depend(s, link)
 			s.Marking.Store(report.In, true)
 			s.Entered.Store(report.Entered.Caller, report.Entered.Via)
+			c.endPassedOver(s)
 			return s.Course
 		}
 	}
 	return hostapi.Course{}
+}
+
+// endPassedOver ends the records that should have entered the call that a step has. A call carries the mark of only one step.
+func (c *Service) endPassedOver(entering *floor.Step) {
+	for _, s := range c.Floor.Steps() {
+		isSameGoroutine := s.From.At.Incarnation == entering.From.At.Incarnation && s.From.Goroutine == entering.From.Goroutine
+		if s != entering && s.IsRecorded() && s.Kind == api.StepInto && isSameGoroutine {
+			why := "its call to another service was followed for " + entering.From.Owner + ", and only one step can follow a call"
+			c.Floor.Tell(floor.FailStep{Step: s.Step, Why: why, IsCrowdedOut: true})
+		}
+	}
 }
 
 // arrive shows the end of a step, and returns its pause, or 0 if nobody waits for it.

@@ -3,8 +3,10 @@ package taking
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/backlog"
@@ -41,6 +43,11 @@ func (g *gathering) askWithRoom(ctx context.Context, host *backlog.Host, process
 	if err != nil || !reply.NoRoom {
 		return reply, err
 	}
+	if g.job.Kind == api.JobRescue { // whose pause must end soon
+		if forked := g.forkFrozen(ctx, process, request); forked.IsPreview {
+			return forked, nil
+		}
+	}
 	began := time.Now()
 	isHopeless := func() bool { return host.StillFor(began) > stallLimit || time.Since(began) > roomLimit }
 	ctx, cancel := context.WithCancel(ctx)
@@ -53,18 +60,39 @@ func (g *gathering) askWithRoom(ctx context.Context, host *backlog.Host, process
 			g.Floor.Tell(floor.Waiting{Job: g.job.Job})
 		}
 	}()
-	leave, err := host.Room.Enter(ctx, g.ticket)
-	if err != nil {
-		return reply, errors.New("its turn for room on its host did not come in time")
+	if g.job.Kind != api.JobRescue {
+		leave, err := host.Room.Enter(ctx, g.ticket)
+		if err != nil {
+			return reply, errors.New("its turn for room on its host did not come in time")
+		}
+		defer leave()
 	}
-	defer leave()
 	for err == nil && reply.NoRoom {
-		if request.Wait, request.TakeAnyRoom = roomPeriod, isHopeless(); request.TakeAnyRoom {
+		if request.Wait, request.TakeAnyRoom = roomPeriod, isHopeless() || g.isEnding(); request.TakeAnyRoom {
 			request.Wait = 0
 		}
 		reply, err = g.ask(ctx, process, request)
 	}
 	return reply, err
+}
+
+// forkFrozen has a paused process forked, so that its copy can wait for room after the pause. The reply is zero if it cannot be forked whole.
+func (g *gathering) forkFrozen(ctx context.Context, process hosts.Resident, request hostapi.DumpRequest) (reply hostapi.Dumped) {
+	_, err := hosts.Ask(ctx, hostapi.Glance, process, request)
+	if err == nil {
+		request.IsGlanced, request.MayPreview = true, true
+		reply, err = g.ask(ctx, process, request)
+	}
+	if err == nil && reply.IsPreview {
+		return reply
+	}
+	_, _ = hosts.Ask(ctx, hostapi.DropDump, process, request.Name) // or else it expires
+	return hostapi.Dumped{}
+}
+
+// isEnding reports whether the floor is about to give up on the job's copies, as it does soon for a user who has vanished.
+func (g *gathering) isEnding() bool {
+	return slices.ContainsFunc(g.Floor.Jobs(), func(j api.Job) bool { return j.Hit == g.job.Hit.ID && time.Until(j.Expires) < 4*roomPeriod })
 }
 
 // copyPreviewed has a fork copied, in its turn. It can be read meanwhile and holds nobody up, so it outwaits a stalled reader or disk.
@@ -75,8 +103,11 @@ func (g *gathering) copyPreviewed(host *backlog.Host, c *copied) error {
 	}
 	defer leave()
 	request, began := *c.previewed, time.Now()
-	request.MayPreview, request.Wait = false, roomPeriod
+	request.IsGlanced, request.MayPreview, request.Wait = true, false, roomPeriod
 	for {
+		for host.Room.IsBusy() && g.ctx.Err() == nil { // the fleet may be waiting for that copy, and small forks would take each piece that comes free
+			notify.Sleep(g.ctx, roomPeriod/10)
+		}
 		request.TakeAnyRoom = host.StillFor(began) > roomLimit
 		reply, err := g.ask(g.ctx, c.Resident, request)
 		if err != nil {

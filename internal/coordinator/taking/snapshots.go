@@ -15,6 +15,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/blobs"
@@ -181,6 +182,7 @@ type Service struct {
 	Readers   *readers.Pool
 	Recovery  *recovery.Service
 	Blobs     *blobs.Store
+	Sources   builds.Sources
 	Audit     *access.Audit
 	Clock     *clock.Clock
 	Floor     *floor.Floor
@@ -260,9 +262,19 @@ func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part 
 	if !slices.Contains(part.Snapshot.Builds, request.Build) {
 		return part, rpc.Errorf(rpc.NotFound, "the snapshot has no build %.80q", request.Build)
 	}
-	path, err := c.Readers.FindBuild(ctx, target.BuildID(request.Build))
+	build, source := target.BuildID(request.Build), builds.SourcePart(request.Source)
+	folder, path := blobs.Sources, c.Sources.Path(build, source)
+	switch {
+	case source == "":
+		folder = blobs.Builds
+		path, err = c.Readers.FindBuild(ctx, build)
+	case !slices.Contains(builds.SourceParts, source):
+		return part, rpc.Errorf(rpc.Invalid, "%.80q is no part of a build's source", source)
+	case !c.Sources.Has(build, source):
+		return part, nil
+	}
 	if err == nil {
-		err = check(blobs.Builds + filepath.Base(path))
+		err = check(folder + filepath.Base(path))
 	}
 	if err != nil {
 		return part, err

@@ -52,6 +52,9 @@ func unpackSaved(path string, h home.Home) (hit string, memory *os.File, err err
 	if err == nil {
 		err = unpackBuilds(entries, manifest.Builds(), builds.Open(h.Builds()))
 	}
+	if err == nil {
+		err = unpackSources(entries, manifest.Builds(), builds.Sources(h.Sources()))
+	}
 	if err != nil {
 		memory.Close()
 		return "", nil, err
@@ -98,6 +101,26 @@ func unpackBuilds(entries map[string]*zip.File, needed []string, store *builds.S
 			return checkExpansion(file, entry)
 		}); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// unpackSources takes those that the file has. Each is an archive itself, so it is not packed again.
+func unpackSources(entries map[string]*zip.File, needed []string, store builds.Sources) error {
+	for _, build := range needed {
+		for _, part := range builds.SourceParts {
+			entry := entries[client.SavedSources+build+string(part)]
+			if entry == nil || entry.Method != zip.Store || entry.UncompressedSize64 == 0 {
+				continue
+			}
+			from, err := entry.Open()
+			if err == nil {
+				err = errors.Join(store.Import(target.BuildID(build), part, from), from.Close())
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

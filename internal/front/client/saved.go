@@ -16,10 +16,11 @@ import (
 // A saved snapshot is a zip file with these entries. Its comment is the hit's id.
 const (
 	SavedSnapshot = "snapshot"
-	SavedBuilds   = "builds/" // and then a build's id
+	SavedBuilds   = "builds/"  // and then a build's id
+	SavedSources  = "sources/" // and then that and one of api.SourceParts
 )
 
-// Save writes a snapshot and its binaries to one file, which only its owner can read. A failure leaves no file.
+// Save writes a snapshot, its binaries and their source to one file, which only its owner can read. A failure leaves no file.
 func Save(ctx context.Context, c *rpc.Client, hit, path string) (about api.Snapshot, err error) {
 	if _, err := os.Lstat(path); err == nil {
 		return about, fmt.Errorf("%s exists; remove it, or name another file", path)
@@ -30,9 +31,9 @@ func Save(ctx context.Context, c *rpc.Client, hit, path string) (about api.Snaps
 	}
 	defer file.Close()
 	archive := zip.NewWriter(file)
-	fetch := func(name, build string, method uint16) error {
+	fetch := func(name, build, source string, method uint16) error {
 		entry, err := archive.CreateHeader(&zip.FileHeader{Name: name, Method: method})
-		for request := (api.SavedRequest{Hit: hit, Build: build}); err == nil; {
+		for request := (api.SavedRequest{Hit: hit, Build: build, Source: source}); err == nil; {
 			var part api.SavedPart
 			if part, err = api.GetSaved.Call(ctx, c, request); err != nil || len(part.Data) == 0 {
 				break
@@ -42,12 +43,17 @@ func Save(ctx context.Context, c *rpc.Client, hit, path string) (about api.Snaps
 		}
 		return err
 	}
-	if err := fetch(SavedSnapshot, "", zip.Store); err != nil {
+	if err := fetch(SavedSnapshot, "", "", zip.Store); err != nil {
 		return about, err
 	}
 	for _, build := range about.Builds {
-		if err := fetch(SavedBuilds+build, build, zip.Deflate); err != nil {
+		if err := fetch(SavedBuilds+build, build, "", zip.Deflate); err != nil {
 			return about, err
+		}
+		for _, source := range api.SourceParts {
+			if err := fetch(SavedSources+build+source, build, source, zip.Store); err != nil {
+				return about, err
+			}
 		}
 	}
 	if err := errors.Join(archive.SetComment(hit), archive.Close()); err != nil {

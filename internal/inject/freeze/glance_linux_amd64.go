@@ -60,6 +60,8 @@ type Glimpse struct {
 	Fork  proc.ID
 	// Stood is how long the process was kept from running.
 	Stood time.Duration
+	// Forking is how long the kernel was seen to take over the fork. A thread that writes meanwhile may wait until that ends.
+	Forking time.Duration
 }
 
 // Glance stops a process for a few milliseconds at most, and for as long as the kernel takes to fork it. One that is frozen stays so.
@@ -117,6 +119,7 @@ type glance struct {
 	spared  []int // threads that need not stop
 
 	began     time.Time
+	forkBegan time.Time
 	wasFrozen bool // for something else, so no thread is let go
 	stays     bool // the process is to be frozen afterwards
 	described map[int]bool
@@ -189,10 +192,12 @@ func (g *glance) advance(p *process) (isOver bool, _ error) {
 		g.read(p)
 	}
 	if g.request.Fork {
+		before := time.Now()
 		err := g.advanceFork(p)
 		if err != nil {
 			return true, err
 		}
+		g.timeFork(before)
 	}
 	awaitsFork := g.request.Fork && !g.forker.hasForked()
 	g.wasFrozen = g.wasFrozen && g.stays
@@ -209,6 +214,17 @@ func (g *glance) advance(p *process) (isOver bool, _ error) {
 		g.Fork, err = g.forker.findChild()
 	}
 	return true, err
+}
+
+// timeFork counts only the time in which the fork was surely under way, so a tracer that is late itself adds nothing.
+func (g *glance) timeFork(beforeLook time.Time) {
+	switch {
+	case g.forker == nil || g.forker.frame.Begun == 0 || g.forker.hasForked():
+	case g.forkBegan.IsZero():
+		g.forkBegan = time.Now()
+	default:
+		g.Forking = beforeLook.Sub(g.forkBegan)
+	}
 }
 
 // isOverdue allows more for a fork that is under way, since a thread that was let go would wait for that at its first write.

@@ -56,6 +56,17 @@ func keepFork(id proc.ID, leastSpare int64) *fork {
 	return f
 }
 
+// awaitReady gives the fork a moment to drop its parent's files, before the request that may close them goes on.
+func (f *fork) awaitReady() {
+	const limit = 10 * time.Millisecond
+	ctx, isReady := context.WithTimeout(f.life, limit)
+	go func() {
+		defer isReady()
+		_, _ = f.memory() // its first reading meets any error
+	}()
+	<-ctx.Done()
+}
+
 func (f *fork) open(ctx context.Context) (*os.File, error) {
 	for !f.isReady() {
 		if ctx.Err() != nil || !f.id.Alive() {

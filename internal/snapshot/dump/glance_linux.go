@@ -30,11 +30,13 @@ const (
 // A Glance is a process as it was at one moment, though it has run on since: a fork of it, and some pages that were read then.
 // One with no fork has only those pages. It is safe for concurrent use once Keep has returned.
 type Glance struct {
-	from   Source
-	parent layout // of its files and shared memory only
-	pages  map[uint64][]byte
-	fork   *fork
-	listed func() (layout, error)
+	from     Source
+	parent   layout        // of its files and shared memory only
+	unforked []image.Range // what is never read from the fork
+	pages    map[uint64][]byte
+	fork     *fork
+	lazy     []image.Range // as readLazy gives them; a fork fills their missing pages with zeros
+	listed   func() (layout, error)
 	// Asked has the pages to read at that moment, most needed first.
 	Asked []uint64
 	// Nearest is how many of those are the request's own, which a copy must not lack.
@@ -47,9 +49,9 @@ func PlanGlance(from Source) (*Glance, error) {
 	if err != nil {
 		return nil, err
 	}
-	shared, fileRoom, room := without(within(l.external, l.changeable()), l.away), uint64(glancedFileBytes), uint64(glancedBytes)
+	shared, fileRoom, room := without(within(l.wanted, l.changeable()), l.away), uint64(glancedFileBytes), uint64(glancedBytes)
 	ranked := [][]image.Range{shortestFirst(within(shared, l.written)), first(shortestFirst(without(shared, l.written)), &fileRoom)}
-	g := &Glance{from: from, parent: l, pages: readAssigned(from)}
+	g := &Glance{from: from, parent: l, unforked: l.changeable(), pages: readAssigned(from)}
 	if from.Roots != nil {
 		near := nearRoots(from, l)
 		ranked, g.Nearest = slices.Insert(ranked, 0, near, l.globals), int(snapshot.SizeOf(near)/snapshot.PageSize)
@@ -70,12 +72,12 @@ func (l *layout) changeable() []image.Range {
 	return image.Merge(slices.Concat(l.shared, l.privateFiles))
 }
 
-// SharedFiles returns the mappings that a fork must drop, since they would keep their files locked.
-func (g *Glance) SharedFiles() (files family.Unmapped, _ error) {
-	if len(g.parent.sharedFiles) > len(files) {
-		return files, fmt.Errorf("a fork would keep some of its %d mapped files open", len(g.parent.sharedFiles))
+// OpenFiles returns the mappings that a fork must drop, since they would keep their files locked.
+func (g *Glance) OpenFiles() (files family.Unmapped, _ error) {
+	if len(g.parent.openFiles) > len(files) {
+		return files, fmt.Errorf("a fork would keep some of its %d mapped files open", len(g.parent.openFiles))
 	}
-	for i, r := range g.parent.sharedFiles {
+	for i, r := range g.parent.openFiles {
 		files[i] = [2]uint64{r.Addr, r.Size}
 	}
 	return files, nil
@@ -136,7 +138,8 @@ func (g *Glance) Keep(pages [][]byte, forked proc.ID, leastSpare int64) {
 		}
 	}
 	if forked != (proc.ID{}) {
-		g.fork = keepFork(forked, leastSpare)
+		g.fork, g.lazy = keepFork(forked, leastSpare), readLazy(g.from.PID)
+		g.fork.awaitReady()
 	}
 	g.listed = sync.OnceValues(g.layout)
 }
@@ -156,7 +159,7 @@ func (g *Glance) ReadAt(buf []byte, addr int64) (n int, _ error) {
 			n += copy(buf[n:], page[at%snapshot.PageSize:])
 			continue
 		}
-		private := without([]image.Range{{Addr: at, Size: uint64(len(buf) - n)}}, g.parent.shared)
+		private := without([]image.Range{{Addr: at, Size: uint64(len(buf) - n)}}, g.unforked)
 		if g.fork == nil || len(private) == 0 || private[0].Addr != at {
 			return n, target.ErrNotCaptured
 		}
@@ -246,7 +249,7 @@ func (g *Glance) forkLayout() (layout, error) {
 		return layout{}, err
 	}
 	empty := slices.DeleteFunc(anonymous, func(m mapping) bool { return len(within([]image.Range{m.Range}, l.wanted)) > 0 })
-	l.zero = without(l.zero, g.maybeWiped(empty))
+	l.zero = without(without(l.zero, g.lazy), g.maybeWiped(empty))
 	l.wanted = without(l.wanted, within(l.external, l.privateFiles))
 	// A fork's page tables lack the pages of libraries that were only read.
 	l.wanted = append(l.wanted, without(g.parent.external, g.parent.changeable())...)

@@ -70,9 +70,7 @@ func TestAForkNeverGivesWhatItDoesNotHaveOfItsMoment(t *testing.T) {
 		}
 	}
 	must.Get(file.WriteAt([]byte{2}, 0))
-	if dropped := must.Get(g.SharedFiles()); dropped[0] != [2]uint64{addr("shared file's"), page} {
-		t.Errorf("a fork would drop %x", dropped)
-	}
+	checkDropped(t, g, addr("shared file's"), addr("private file's"))
 
 	source.Roots = func() []image.Range { return []image.Range{pageAt(addr("private")), pageAt(addr("read"))} }
 	c := must.Get(NewBuffer(2<<30).CopyGlance(g, nil, source, Options{}))

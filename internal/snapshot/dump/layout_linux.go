@@ -27,10 +27,10 @@ type layout struct {
 	wanted []image.Range
 	// external is the part of that which lies in files or shared memory, and away is the part that is not in the page tables.
 	external, away []image.Range
-	// shared has the mappings that a fork would share, and written those of them that the process may have written.
+	// shared has the mappings that a fork would share. written has those of them that the process may have written, and the pages of privateFiles that it has.
 	shared, written []image.Range
-	// sharedFiles and privateFiles are the mappings of files that are no programs.
-	sharedFiles, privateFiles []image.Range
+	// openFiles has the mappings that keep a file open, but for those of programs. privateFiles is the part that is private memory.
+	openFiles, privateFiles []image.Range
 	// writable has the private mappings that are.
 	writable []image.Range
 	// globals are the executable's variables, and the values that `set` has made.
@@ -83,12 +83,12 @@ func readSome(from Source, list lister, isListed func(*listing, mapping) bool) (
 		l.survey(m)
 	}
 	for _, m := range mappings {
-		switch {
-		case m.isAnonymous() || !m.isMemory() || l.programs[m.file]:
-		case !m.shared:
+		if !l.keepsFileOpen(m) {
+			continue
+		}
+		l.openFiles = add(l.openFiles, m.Range)
+		if !m.shared && m.isMemory() {
 			l.privateFiles = add(l.privateFiles, m.Range)
-		case !m.isNameless():
-			l.sharedFiles = add(l.sharedFiles, m.Range)
 		}
 	}
 	// The smallest come first, so that a large one cannot use up what they need.
@@ -133,6 +133,11 @@ func (l *listing) survey(m mapping) {
 	}
 }
 
+// keepsFileOpen reports whether the process could notice that a fork has a mapping: by a lock, a seal, or a device or a ring that stays in use.
+func (l *listing) keepsFileOpen(m mapping) bool {
+	return m.file != fileID{} && !l.programs[m.file] && !m.isLulls() && !m.begins("/dev/zero", "[anon_shmem:")
+}
+
 func (l *listing) isExecutable(m mapping) bool { return !m.isAnonymous() && m.name == l.executable }
 
 func (l *listing) addMapping(m mapping) error {
@@ -144,6 +149,7 @@ func (l *listing) addMapping(m mapping) error {
 		return nil
 	}
 	var listed, inFile []image.Range
+	wantedBefore := len(l.wanted)
 	end, err := l.list(l.pagemap, m, &l.limit, func(pages run) {
 		r := image.Range{Addr: pages.start, Size: pages.end - pages.start}
 		l.limit.Hold(rangeBytes) // the lister stops at its next read
@@ -162,6 +168,9 @@ func (l *listing) addMapping(m mapping) error {
 	})
 	if err != nil {
 		return err
+	}
+	if !m.shared && l.keepsFileOpen(m) {
+		l.written = append(l.written, l.wanted[wantedBefore:]...)
 	}
 	if end < m.End() && m.writable {
 		l.lacks = fmt.Sprintf("a part of its mapping of %d MiB at %#x was left out, since listing its pages would take too long", m.Size>>20, m.Addr)

@@ -74,17 +74,34 @@ func (m mapping) isNameless() bool {
 	return strings.HasSuffix(m.name, " (deleted)") || strings.HasPrefix(m.name, "[anon_shmem:")
 }
 
+func (m mapping) begins(prefixes ...string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(m.name, prefix) })
+}
+
+func (m mapping) isLulls() bool { return m.begins("/dev/shm/lull-", "/memfd:lull") }
+
+// readLazy returns the mappings whose missing pages a userfaultfd supplies. The kernel visits every page to say so.
+func readLazy(pid int) (lazy []image.Range) {
+	text, _ := os.ReadFile(proc.Path(pid, "smaps")) // it fails only if the process has ended
+	var last mapping
+	for line := range strings.Lines(string(text)) {
+		if line[0] < 'A' || line[0] > 'Z' { // so it is none of a mapping's fields
+			last, _ = parseMapping(line)
+		} else if strings.HasPrefix(line, "VmFlags:") && slices.Contains(strings.Fields(line), "um") {
+			lazy = add(lazy, last.Range)
+		}
+	}
+	return lazy
+}
+
 // isMemory tells the program's memory and files from what belongs to the kernel, a device or lull.
 func (m mapping) isMemory() bool {
-	begins := func(prefixes ...string) bool {
-		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(m.name, prefix) })
-	}
 	switch {
-	case m.shared && begins("/dev/shm/lull-", "/memfd:lull"):
+	case m.shared && m.isLulls():
 		return false
-	case begins("["):
-		return begins("[heap]", "[stack", "[anon:", "[anon_shmem:")
+	case m.begins("["):
+		return m.begins("[heap]", "[stack", "[anon:", "[anon_shmem:")
 	default:
-		return begins("/dev/shm/", "/dev/zero", "/dev/hugepages") || !begins("anon_inode:", "socket:", "/dev/", "/sys/")
+		return m.begins("/dev/shm/", "/dev/zero", "/dev/hugepages") || !m.begins("anon_inode:", "socket:", "/dev/", "/sys/")
 	}
 }

@@ -106,7 +106,7 @@ const (
 type LullG struct {
 	// Serving is the request that this goroutine handles, or else the one that started it.
 	Serving *LullInbound
-	// Hold is set by the agent to Serving.ID, to delay that request's reply.
+	// Hold is set by the agent to Serving.ID, to delay that request's reply. The complement of that lets the delay last until LullCore.HoldUntil.
 	Hold uint64
 	// Tag is the owner tag of Serving. Only where a handler runs does it prove whose work this is.
 	Tag uint32

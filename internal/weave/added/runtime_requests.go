@@ -270,11 +270,16 @@ func LullHold(in *LullInbound) {
 		return
 	}
 	hold := &(*g)(unsafe.Pointer(in.Handler)).lull.Hold
-	if atomic.Load64(hold) != in.ID {
+	held := atomic.Load64(hold)
+	if held != in.ID && held != ^in.ID {
 		return
 	}
-	for limit := max(nanotime()+lullHoldLimit, int64(atomic.Load64(&lullCore.HoldUntil))) - lullHoldPoll; atomic.Load64(hold) == in.ID && nanotime() < limit; {
+	limit := nanotime() + lullHoldLimit
+	if held != in.ID {
+		limit = max(limit, int64(atomic.Load64(&lullCore.HoldUntil)))
+	}
+	for atomic.Load64(hold) == held && nanotime() < limit-lullHoldPoll {
 		timeSleep(lullHoldPoll)
 	}
-	atomic.Cas64(hold, in.ID, 0)
+	atomic.Cas64(hold, held, 0)
 }

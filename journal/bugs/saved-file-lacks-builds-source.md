@@ -1,0 +1,11 @@
+# A saved snapshot of a plain build lacked constants and getters
+
+Found by a model tester of the operator's tools. They worked in the fleet, and not in `lull open`.
+
+**Cause.** They come from the build's source, which the file did not have.
+
+**Fix.** It has the source that the coordinator has kept by then.
+
+**Cost.** The file is larger, and shows the program's whole source to whoever has it.
+
+**Test.** `TestASavedSnapshotHasItsBuildsSource`.
