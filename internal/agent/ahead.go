@@ -16,12 +16,17 @@ import (
 
 // Hits reach the coordinator in the order of the host's log, so one behind a flood would be seconds late.
 // A quiet breakpoint's capture is therefore read first, and also sent ahead. The coordinator lists each id once.
+// A quiet logpoint is copied first too, but is listed in its turn.
 
 const (
 	// floodHits is how many must be on their way for a capture to go ahead of them.
 	floodHits = 5000
 	// A breakpoint sends aheadBurst captures ahead, and then aheadPerSecond.
 	aheadBurst, aheadPerSecond = 8, 2
+	// mostQuietLogs is how many of the hits that are taken at once a quiet logpoint may have.
+	mostQuietLogs = 60
+	// busyHits is more than a quiet breakpoint has while a full ring is read.
+	busyHits = 200
 	// mostAhead is how many of a host's captures may be on that way at once, so that a slow coordinator is not given ever more.
 	mostAhead = 2 * aheadBurst
 	// longestLead is the most that the hits of a flood wait in their ring for such captures.
@@ -36,24 +41,37 @@ type ahead struct {
 	byBreakpoint map[int]*rate.Limiter // since the flood began
 }
 
-// visitQuietCaptures sees to the captures of the breakpoints that have few of a ring's many hits, and returns the other hits.
-func (a *hitService) visitQuietCaptures(m *members.Member, hits []trap.Hit) (rest []trap.Hit) {
+func countHits(hits []members.TakenHit) map[uint32]int {
 	counts := map[uint32]int{}
-	for _, hit := range hits {
-		counts[hit.Breakpoint]++
+	for i := range hits {
+		counts[hits[i].Breakpoint]++
 	}
+	return counts
+}
+
+// busyAmong returns the breakpoints that make a flood. While their ring is full, they have as few new hits as a quiet one.
+func busyAmong(hits []members.TakenHit) map[uint32]bool {
+	busy := map[uint32]bool{}
+	for breakpoint, count := range countHits(hits) {
+		busy[breakpoint] = count > busyHits
+	}
+	return busy
+}
+
+// visitQuiet sees to the captures and logpoints that have few of a ring's many hits.
+func (a *hitService) visitQuiet(m *members.Member, hits []members.TakenHit, busy map[uint32]bool) {
+	counts := countHits(hits)
 	var visits sync.WaitGroup
-	rest, isHeld := hits[:0], false
-	for _, hit := range hits {
+	var isHeld bool
+	for i := range hits {
+		hit := &hits[i]
 		isHeld = isHeld || hit.Outcome == trap.Held
-		if counts[hit.Breakpoint] <= aheadBurst && a.isPlainCapture(hit) {
+		if hit.IsAhead = !busy[hit.Breakpoint] && a.mayGoAhead(hit.Hit, counts[hit.Breakpoint]); hit.IsAhead {
 			a.dispatch(m, hit, &visits)
-		} else {
-			rest = append(rest, hit)
 		}
 	}
 	if isHeld { // a thread holds the host's clock until its hit is seen to
-		return rest
+		return
 	}
 	ended := make(chan struct{})
 	go func() {
@@ -64,12 +82,16 @@ func (a *hitService) visitQuietCaptures(m *members.Member, hits []trap.Hit) (res
 	case <-ended:
 	case <-time.After(longestLead):
 	}
-	return rest
 }
 
-func (a *hitService) isPlainCapture(hit trap.Hit) bool {
+// mayGoAhead is for a hit whose breakpoint has so many among those that were taken with it.
+func (a *hitService) mayGoAhead(hit trap.Hit, hits int) bool {
+	if hits > mostQuietLogs || !hit.Outcome.Parks() && hit.Outcome != trap.Overloaded {
+		return false
+	}
 	intent, known := a.orders.IntentAt(int(hit.Breakpoint), hit.Edition)
-	return known && hit.Outcome.Parks() && intent.Capture && !intent.Stops() && !intent.Keeps() && intent.Log == "" && !intent.Counts()
+	isQuiet := intent.Log != "" || intent.Capture && hits <= aheadBurst
+	return known && isQuiet && !intent.Stops() && !intent.Keeps() && !intent.Counts()
 }
 
 // sendAheadOfFlood sends a capture or a snapshot's hit straight to the coordinator, if it would otherwise wait behind many hits.

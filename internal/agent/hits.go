@@ -38,7 +38,8 @@ type hitService struct {
 }
 
 // dispatch starts on a hit. It must not wait, since all rings wait for it. A visit that may wait joins a group.
-func (a *hitService) dispatch(m *members.Member, hit trap.Hit, visits *sync.WaitGroup) {
+func (a *hitService) dispatch(m *members.Member, taken *members.TakenHit, visits *sync.WaitGroup) {
+	hit := taken.Hit
 	if hit.Breakpoint == members.PluginTrap {
 		loading := a.parked.Add(m, hit)
 		loading.AfterRelease(func() { a.settle(m, hit) })
@@ -79,13 +80,19 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit, visits *sync.Wait
 	if intent.Record > 0 {
 		v.MarkAsRecorded()
 	}
-	if intent.Log != "" && hit.Outcome != trap.Held {
+	if intent.Log != "" && taken.IsAhead {
+		taken.Asking, taken.Listing = m.Asking.Reserve(), m.Listing.Reserve()
+		v.asking, v.listing = taken.Asking, taken.Listing
+	} else if intent.Log != "" && hit.Outcome != trap.Held {
 		v.asking, v.listing = m.Asking.Take(), m.Listing.Take()
 	}
 	v.glance, v.whyNoGlance = a.admitGlance(v)
 	isSnapshot := v.glance != nil || intent.Keeps() && hit.Outcome == trap.Held // which has limits of its own
 	if hit.Marks&trap.Faulted == 0 && !isSnapshot {
-		a.governor.Passed(v.account(), governor.Seat{PID: m.PID, Number: hit.Seat(), TurnedAway: hit.Outcome == trap.Overloaded}, v.age())
+		seat := governor.Seat{PID: m.PID, Number: hit.Seat(), TurnedAway: hit.Outcome == trap.Overloaded}
+		if a.governor.Passed(v.account(), seat, v.age()) {
+			m.Traps.ForgiveBacklog(hit.Breakpoint)
+		}
 	}
 	plan := m.PlanOf(id, intent.Condition)
 	if plan != nil && !hit.Outcome.Parks() {

@@ -48,7 +48,7 @@ func (a *hitService) scanRings() (conditional bool) {
 	a.freePlaces()
 	for _, m := range a.members.All() {
 		exited := m.Exited.Load() // read first: if so, the ring has its last hit
-		if m.Traps != nil && m.Traps.Head() > m.Ring.Taken {
+		if m.Traps != nil && m.Traps.Head() > m.Ring.Taken || len(m.Ring.Later) > 0 {
 			a.hush(m)
 			a.lastCount.Store(m.Traps.Head() - m.Ring.Taken)
 			a.takeHits(m)
@@ -67,17 +67,42 @@ func (a *hitService) scanRings() (conditional bool) {
 }
 
 func (a *hitService) takeHits(m *members.Member) {
-	hits := m.Traps.Hits(m.Ring.Taken)
-	for _, hit := range hits {
-		m.Ring.Take(hit.Seq)
-	}
-	if len(hits) >= floodHits {
-		hits = a.visitQuietCaptures(m, hits)
+	hits, isFlood := m.Ring.Later, len(m.Ring.Later) > 0
+	m.Ring.Later = nil
+	newest := takeNew(m)
+	hits = append(hits, newest...)
+	var busy map[uint32]bool
+	if isFlood || len(hits) >= floodHits {
+		busy = busyAmong(hits)
+		a.visitQuiet(m, hits[len(hits)-len(newest):], busy)
 	}
 	var unawaited sync.WaitGroup
-	for _, hit := range hits {
-		a.dispatch(m, hit, &unawaited)
+	for i, hit := range hits {
+		if hit.IsAhead {
+			hit.Asking.Join()
+			hit.Listing.Join()
+		} else {
+			a.dispatch(m, &hit, &unawaited)
+		}
+		if (i+1)%floodHits == 0 { // or else a quiet hit's copy would be written over before its turn came
+			later := takeNew(m)
+			a.visitQuiet(m, later, busy)
+			m.Ring.Later = append(m.Ring.Later, later...)
+		}
 	}
+	if len(m.Ring.Later) > 0 {
+		a.page.Ring()
+	}
+}
+
+func takeNew(m *members.Member) []members.TakenHit {
+	hits := m.Traps.Hits(m.Ring.Taken)
+	taken := make([]members.TakenHit, len(hits))
+	for i, hit := range hits {
+		m.Ring.Take(hit.Seq)
+		taken[i].Hit = hit
+	}
+	return taken
 }
 
 // hush saves a wake-up for each hit of a hot line. Those that park still ring at once.

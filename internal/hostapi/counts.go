@@ -31,6 +31,8 @@ type CountRequest struct {
 	Passes []WaitingPass `json:"passes,omitempty"`
 	// Unoffered describes the others.
 	Unoffered Unoffered `json:"unoffered,omitzero"`
+	// Unstored has, in a session's first request, the hits under --times that the coordinator's disk may still lack.
+	Unstored []HitRecord `json:"unstored,omitempty"`
 	// KnowsStall says that the last reply was Stalled, so this request waits for its answer.
 	KnowsStall bool `json:"knows_stall,omitempty"`
 }

@@ -25,13 +25,14 @@ type Question struct {
 	Address netip.AddrPort `json:"address"`       // as the roster has it
 	Boot    Boot           `json:"boot,omitzero"` // the present one, if the roster has another
 	Stamp   uint64         `json:"stamp"`
+	Era     int64          `json:"era,omitempty"` // as in a Commit
 	// Hurried says that a command waits for the answer, so a stalled coordinator must not delay it.
 	Hurried bool `json:"hurried,omitempty"`
 }
 
 // A Word is what one host knows.
 type Word struct {
-	// Intents is nil if they have the question's stamp.
+	// Intents is nil if they have the question's stamp, or are of an earlier era, whose changes a restore may have undone.
 	Intents *Registry[Intent] `json:"intents,omitempty"`
 	// Current says that the coordinator has just confirmed them.
 	Current bool `json:"current,omitempty"`

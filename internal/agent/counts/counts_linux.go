@@ -18,6 +18,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hitcount"
+	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -94,14 +95,15 @@ type count struct {
 	table   *Table
 
 	wake       chan struct{}
-	cleared    atomic.Int64 // when, or 0 while the breakpoint stands
-	awaited    atomic.Int32 // threads that wait for a verdict
-	armed      atomic.Bool  // in some member, so that it is worth a share
-	settled    atomic.Bool  // it was cleared, and the coordinator knows its last state
-	stalled    atomic.Bool  // the fleet's count waits for another host
-	holdsUp    atomic.Bool  // the coordinator may have been told of passes that are not offered
-	owesReport atomic.Bool  // and outside a report
-	sawUnread  time.Time    // when Config.Unread was last true; used by one session at a time
+	cleared    atomic.Int64        // when, or 0 while the breakpoint stands
+	awaited    atomic.Int32        // threads that wait for a verdict
+	armed      atomic.Bool         // in some member, so that it is worth a share
+	settled    atomic.Bool         // it was cleared, and the coordinator knows its last state
+	stalled    atomic.Bool         // the fleet's count waits for another host
+	holdsUp    atomic.Bool         // the coordinator may have been told of passes that are not offered
+	owesReport atomic.Bool         // and outside a report
+	unstored   []hostapi.HitRecord // as in a request; used by one session at a time
+	sawUnread  time.Time           // when Config.Unread was last true; used by one session at a time
 
 	mu         sync.Mutex // nothing of the agent's is taken under it
 	places     recent[placing, uint64]
@@ -262,6 +264,7 @@ func (c *count) call(ctx context.Context, client *rpc.Client, request hostapi.Co
 		c.rulings.put(id, ruling{said, reply.Unstored})
 	}
 	c.mu.Unlock()
+	c.noteUnstored(request, reply)
 	c.account.Apply(reply.Spans)
 	// An answer that leaves passes waiting for their records says nothing of a stall.
 	if r := request.Report; reply.Stalled || len(request.Passes) > 0 || c.account.Report().Limit >= r.Wanted {
@@ -274,6 +277,19 @@ func (c *count) call(ctx context.Context, client *rpc.Client, request hostapi.Co
 	return nil
 }
 
+// noteUnstored keeps the hits that the coordinator has only in its memory, until it has stored a write.
+func (c *count) noteUnstored(request hostapi.CountRequest, reply hostapi.CountReply) {
+	if !reply.Unstored && !reply.Stalled {
+		c.unstored = nil
+	}
+	for _, p := range request.Passes {
+		if said := reply.Rulings[p.Record.ID]; said.Met && reply.Unstored && c.Times > 0 {
+			c.unstored = append(c.unstored, hostapi.HitRecord{Hit: p.Record.Hit, Judgement: hitlog.Judgement{Verdict: hitlog.Met, Pass: int(said.Number)}})
+			c.unstored[len(c.unstored)-1].Message = ""
+		}
+	}
+}
+
 var errStalled = errors.New("the count is stalled")
 
 // serve speaks for one count. IsNew says that its breakpoint was set in this session.
@@ -281,6 +297,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error
 	var recalled chan error // while a recall is awaited
 	var sent hitcount.Report
 	var told hostapi.Unoffered
+	unstored := c.unstored
 	// With --times alone, as every snapshot has, the coordinator gives no shares. So such a count is silent until its first pass,
 	// which spares a write for each host. An older one still reports, since a new coordinator waits to hear from every host.
 	asked := isNew && c.Times > 0 && c.HitCondition == everyPass
@@ -304,6 +321,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error
 		request.WantsShare = !cleared && (first || r.Wanted > r.Decided)
 		passes, early := c.firstOffers(r)
 		request.Passes, request.Unoffered = passes, c.unoffered(untested, r, passes)
+		request.Unstored = unstored
 		c.holdsUp.Store(request.Unoffered.Since != 0)
 		if r != sent || request.Unoffered != told || isOwed || first && !cleared || len(request.Passes) > 0 {
 			err := c.call(ctx, client, request)
@@ -313,7 +331,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error
 			if err != nil {
 				return err
 			}
-			sent, told, asked = r, request.Unoffered, asked || first
+			sent, told, asked, unstored = r, request.Unoffered, asked || first, nil
 			if r.Wanted > r.Decided && c.awaited.Load() == 0 && !pace.Allow() {
 				notify.Sleep(ctx, time.Second/answersPerSecond)
 			}

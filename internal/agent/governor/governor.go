@@ -121,7 +121,8 @@ func New(meter Meter, fleet Fleet) *Governor {
 }
 
 // Passed notes a hit of some time ago, whether or not it will be read. Those that are read late together did not come together.
-func (g *Governor) Passed(breakpoint Key, at Seat, ago time.Duration) {
+// It reports whether the breakpoint was then well within the allowance of a quiet one.
+func (g *Governor) Passed(breakpoint Key, at Seat, ago time.Duration) (isQuiet bool) {
 	g.Busy()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -138,6 +139,7 @@ func (g *Governor) Passed(breakpoint Key, at Seat, ago time.Duration) {
 	g.recent.passes++
 	a.effort++
 	g.pid = at.PID
+	return until(a.paid, then) < quietBurst/5
 }
 
 // Admit asks to read a hit. If that is refused, it says how long the breakpoint should stay away.

@@ -2,6 +2,8 @@ package members
 
 import (
 	"sync"
+
+	"lull.example/lull/internal/inject/trap"
 )
 
 // ringProgress follows the hits of one ring. They are finished in any order, and
@@ -11,6 +13,8 @@ type ringProgress struct {
 	// Only the scan uses these.
 	Taken uint64
 	Lost  uint64
+	// Later has the hits that were taken to find the quiet ones among them, and are left to the next scan.
+	Later []TakenHit
 
 	mu      sync.Mutex
 	open    []uint64 // taken and not acknowledged, in order
@@ -49,4 +53,11 @@ func (r *ringProgress) Open() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return len(r.open)
+}
+
+// A TakenHit waits to be dispatched, unless it has been read ahead of a flood. A logpoint's then still needs its place in the order.
+type TakenHit struct {
+	trap.Hit
+	IsAhead         bool
+	Asking, Listing *Turn
 }

@@ -71,7 +71,7 @@ func (m *Member) DisarmAllBut(wanted map[int]hostapi.Intent) (changed bool) {
 		if _, keep := wanted[int(id)]; keep || IsStep(id) || id == OwnTrap || id == PluginTrap || id == SenderTrap {
 			continue
 		}
-		if err := m.Traps.Disarm(id); err != nil && !errors.Is(err, trap.ErrExited) {
+		if err := m.Traps.Disable(id); err != nil && !errors.Is(err, trap.ErrExited) {
 			slog.Warn("cannot clear a breakpoint", "process", m.Name, "breakpoint", id, "error", err)
 		}
 	}

@@ -29,6 +29,23 @@ func (all *Turns) Take() *Turn {
 	return t
 }
 
+// Reserve returns a turn for work that begins early. It may end at any time, but has no place in the order until Join.
+func (all *Turns) Reserve() *Turn { return &Turn{turns: all} }
+
+// Join makes a reserved turn the next one.
+func (t *Turn) Join() {
+	if t == nil {
+		return
+	}
+	all := t.turns
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if t.ended || !all.abandoned {
+		all.open = append(all.open, t)
+		all.advance()
+	}
+}
+
 // End calls then once every earlier turn has ended, or at once if this one already has. It is called under a lock, so it must be quick.
 func (t *Turn) End(then func()) {
 	if t == nil {
@@ -43,6 +60,11 @@ func (t *Turn) End(then func()) {
 		return
 	}
 	t.ended, t.then = true, then
+	all.advance()
+}
+
+// advance needs the lock.
+func (all *Turns) advance() {
 	for len(all.open) > 0 && all.open[0].ended {
 		all.open[0].then()
 		all.open[0], all.open = nil, all.open[1:]

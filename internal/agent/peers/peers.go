@@ -140,7 +140,7 @@ func (c *Circle) answer(ctx context.Context, question hostapi.Question) (word ho
 	if orders.Fleet != question.Fleet {
 		return word, rpc.Errorf(rpc.Conflict, "this host is in another fleet")
 	}
-	if hostapi.Stamp(orders.Intents) != question.Stamp {
+	if hostapi.Stamp(orders.Intents) != question.Stamp && orders.Commit.Era >= question.Era {
 		word.Intents = &orders.Intents
 	}
 	word.Dropped = orders.Roster.Knows(question.ID) && orders.Roster.ByID[question.ID].Address != question.Address
@@ -250,7 +250,7 @@ func (c *Circle) Poll(ctx context.Context, first bool) (poll Poll) {
 func (c *Circle) question() (hostapi.Question, []netip.AddrPort) {
 	id, _ := c.host.Place()
 	orders := c.host.Orders()
-	question := hostapi.Question{Fleet: orders.Fleet, ID: id, Address: orders.Roster.ByID[id].Address, Stamp: hostapi.Stamp(orders.Intents)}
+	question := hostapi.Question{Fleet: orders.Fleet, ID: id, Address: orders.Roster.ByID[id].Address, Stamp: hostapi.Stamp(orders.Intents), Era: orders.Commit.Era}
 	if c.Boot != orders.Roster.ByID[id].Boot {
 		question.Boot = c.Boot
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"os"
 	"path/filepath"
@@ -36,7 +37,7 @@ type build struct {
 	plans map[hostapi.Goal]*hostapi.Plan // nil until the file has been read
 }
 
-// A line of a build's file is one plan.
+// A line of a build's file is one plan, after its checksum.
 type line struct {
 	Goal hostapi.Goal  `json:"goal"`
 	Plan *hostapi.Plan `json:"plan"`
@@ -100,7 +101,7 @@ func (b *Book) Get(id target.BuildID, goals []hostapi.Goal, produce func([]hosta
 	return found, err
 }
 
-// load passes over a line that a crash or a full disk has left unfinished.
+// load passes over a line that a crash or a full disk has left unfinished, or that is damaged.
 func (b *build) load() {
 	if b.plans != nil {
 		return
@@ -108,17 +109,21 @@ func (b *build) load() {
 	b.plans = map[hostapi.Goal]*hostapi.Plan{}
 	data, _ := os.ReadFile(b.path)
 	for text := range bytes.Lines(data) {
-		if l := (line{}); json.Unmarshal(text, &l) == nil {
+		sum, text, _ := bytes.Cut(bytes.TrimSpace(text), []byte(" "))
+		if l := (line{}); string(sum) == checksum(text) && json.Unmarshal(text, &l) == nil {
 			b.plans[l.Goal] = l.Plan
 		}
 	}
 }
 
+func checksum(text []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) }
+
 // save does without the file on a full disk.
 func (b *build) save(how int, goals []hostapi.Goal) {
 	data := bytes.NewBufferString("\n")
 	for _, goal := range goals {
-		_ = json.NewEncoder(data).Encode(line{goal, b.plans[goal]})
+		text, _ := json.Marshal(line{goal, b.plans[goal]}) // they always encode
+		fmt.Fprintf(data, "%s %s\n", checksum(text), text)
 	}
 	_ = os.MkdirAll(filepath.Dir(b.path), 0o700)
 	if file, err := os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE|how, 0o600); err == nil {

@@ -113,15 +113,16 @@ func (c *Counts) Unlisted(breakpoint int, before time.Time) (records []hitlog.Re
 	return records
 }
 
-// unkeptPromises forgets those whose hits have been listed, and returns the others by id.
-func (n *count) unkeptPromises(tx *store.Tx) map[string]promise {
-	all := storedPromises(tx, n.breakpoint)
-	maps.Copy(all, n.unsaved)
-	for id := range all {
+// sortPromises tells those whose hits have been listed from the others, and takes them off the disk.
+func (n *count) sortPromises(tx *store.Tx) (unkept, kept map[string]promise) {
+	unkept, kept = storedPromises(tx, n.breakpoint), map[string]promise{}
+	maps.Copy(unkept, n.unsaved)
+	for id, p := range unkept {
 		if _, isListed := hitlog.NumberOf(tx, id); isListed {
 			promises.Delete(tx, n.promiseKey(id))
-			delete(all, id)
+			delete(unkept, id)
+			kept[id] = p
 		}
 	}
-	return all
+	return unkept, kept
 }

@@ -29,6 +29,7 @@ type write struct {
 
 	touched     map[uint64]bool // entries
 	promised    map[string]promise
+	kept        map[string]promise  // whose hits are listed
 	listed      map[string]promise  // for the hits, in case they cannot be stored
 	hits        []hitlog.HostRecord // to be stored
 	answered    []*call
@@ -73,7 +74,8 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 		if w.tx = tx; n.book == nil {
 			n.load(tx)
 		}
-		n.book.Test, w.promised = test, n.unkeptPromises(tx)
+		n.book.Test = test
+		w.promised, w.kept = n.sortPromises(tx)
 		tally, _ := hitlog.Tallies.Get(tx, uint64(n.breakpoint))
 		n.book.Kept = tally.Kept() + len(w.promised)
 		first(w)
@@ -108,6 +110,7 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 // goOnUnsaved keeps a count in memory, as a lone coordinator keeps its breakpoints, until its disk has room again. The hits wait on their hosts.
 func (w *write) goOnUnsaved() {
 	clear(w.saved)
+	maps.Copy(w.promised, w.kept) // their hits may have been in the transaction that failed
 	w.unsaved = w.promised
 	for id, p := range w.listed {
 		p.Record.Stack, p.Record.Builds, p.Record.Message = nil, nil, ""
@@ -222,6 +225,7 @@ func (w *write) note(c *call) {
 		})
 	}
 	w.turns.note(c.host, c.Report, w.roster)
+	w.recallUnstored(c)
 	w.noteEarlier(c)
 	c.noted, c.reply.Rulings = true, map[string]hostapi.CountRuling{}
 	c.Passes = slices.DeleteFunc(c.Passes, func(p hostapi.WaitingPass) bool {
@@ -236,6 +240,17 @@ func (w *write) note(c *call) {
 		}
 		return p.Met
 	})
+}
+
+// recallUnstored gives their places back to hits that were numbered on a full disk, since the coordinator may have restarted.
+func (w *write) recallUnstored(c *call) {
+	for _, record := range c.Unstored {
+		if _, isKnown := w.numberOf(record.ID); !isKnown {
+			w.book.Kept++
+			w.promised[record.ID] = promise{Host: c.host, Epoch: c.Report.Epoch, Record: record, Made: time.Now()}
+			promises.Put(w.tx, w.promiseKey(record.ID), w.promised[record.ID])
+		}
+	}
 }
 
 // numberOf returns the number of a pass that is a hit already.

@@ -88,11 +88,13 @@ func (s *Service) awaited() []string {
 		return nil
 	}
 	gap, err := store.Read(s.DB, restore.Gap)
-	if err != nil || gap != "" || !s.Recoveries.Vouched() && len(s.Recoveries.Unheard(s.Orders.Get(), s.Hosts)) > 0 {
+	if err != nil || !s.Recoveries.Vouched() && len(s.Recoveries.Unheard(s.Orders.Get(), s.Hosts)) > 0 {
 		return behind
 	}
-	silent := s.silentHosts()
-	return slices.DeleteFunc(behind, func(name string) bool { return slices.Contains(silent, name) })
+	silent, era := s.silentHosts(), s.Orders.Get().Commit.Era
+	return slices.DeleteFunc(behind, func(name string) bool {
+		return slices.Contains(silent, name) && (gap == "" || roster.HasCaughtUpIn(s.DB, name, era))
+	})
 }
 
 // AwaitHosts says whose earlier hits may be missing. If it is patient, it first waits a little for them.

@@ -65,8 +65,11 @@ func (r *Roster) noteReturn(host string, request hostapi.JoinRequest) {
 	}
 }
 
-func (r *Roster) forgetMemory(host string) {
-	r.post(func(tx *store.Tx) { memories.Delete(tx, host) })
+func (r *Roster) forgetHost(host string) {
+	r.post(func(tx *store.Tx) {
+		memories.Delete(tx, host)
+		caughtUpIn.Delete(tx, host)
+	})
 }
 
 func (r *Roster) post(change func(*store.Tx)) {

@@ -163,7 +163,7 @@ func (r *Roster) change(edit func(*hostapi.Orders)) (before, after *intents.Orde
 			r.config.Clock.Forget(hostapi.ClockID(id))
 			r.config.Hosts.Remove(id)
 			r.config.Hits.Forget(member.Name)
-			r.forgetMemory(member.Name)
+			r.forgetHost(member.Name)
 		}
 	}
 	for id, member := range after.Roster.ByID {
@@ -252,7 +252,7 @@ func (r *Roster) Report(ctx context.Context, request hostapi.ReportRequest) (rep
 		}
 	}
 	if request.NoHits || reply != nil && reply.Have.Covers(request.Hits.Have) {
-		r.config.Hosts.CaughtUp(link)
+		r.noteCaughtUp(link)
 	}
 	return reply, nil
 }

@@ -48,6 +48,15 @@ func (p *Process) Arm(b Breakpoint) error {
 // Disarm removes a breakpoint, if it is armed. A thread that has already
 // trapped may still record a hit of it.
 func (p *Process) Disarm(id uint32) error {
+	err := p.Disable(id)
+	p.arming.Lock()
+	defer p.arming.Unlock()
+	delete(p.disarmed, id)
+	return err
+}
+
+// Disable is Disarm for a breakpoint that may be armed again. It keeps its Faults.
+func (p *Process) Disable(id uint32) error {
 	if !p.use() {
 		return nil
 	}
@@ -74,6 +83,8 @@ func (p *Process) FaultsOf(id uint32, edition uint8) (counts [cond.Faults]uint64
 	defer p.arming.Unlock()
 	if kept := p.disarmed[id]; kept.id == joinEdition(id, edition) {
 		counts = kept.counts
+	} else {
+		delete(p.disarmed, id) // since editions come round again
 	}
 	for _, site := range p.armed[id] {
 		if _, t, _ := p.find(site, id); t != nil && t.id == joinEdition(id, edition) {

@@ -104,8 +104,14 @@ chooseOutcome:
 noHold:
 	// A copy may push out an unread one if its breakpoint is quiet behind a flood, or if it is no flood and the debt is small.
 	MOVBLZX trigger_backlog(R14), AX
+	MOVL    $(const_quietSlots+1), DI
 	CMPL    AX, $const_lightBacklog
 	JHI     needsFreeSlot
+	MOVQ    trigger_postponed(R14), CX
+	ADDQ    $const_floodMemory, CX
+	CMPQ    SI, CX
+	JLT     wasPostponed
+	MOVL    $1, DI
 	DECL    AX
 	CMPL    AX, $const_quietBacklog
 	JCS     mayPushOut
@@ -113,13 +119,24 @@ noHold:
 	ADDQ    SI, AX
 	CMPQ    AX, header_debtEnd(R12)
 	JGE     mayPushOut
+	JMP     needsFreeSlot
+
+wasPostponed:
+	// A breakpoint that is over its budget is a flood, even if the agent keeps its ring short.
+	CMPQ SI, trigger_postponed(R14)
+	JLT  mayCopy
 
 needsFreeSlot:
+	// DI is how many must be free.
 	MOVL $const_copySlots, CX
 
 findFreeSlot:
 	CMPL (header_unread-4)(R12)(CX*4), $0
-	JEQ  mayCopy
+	JNE  nextSlot
+	DECL DI
+	JZ   mayCopy
+
+nextSlot:
 	DECL CX
 	JNZ  findFreeSlot
 	MOVL $const_Overloaded, DI

@@ -25,6 +25,17 @@ func (p *Process) ForgiveDebt() {
 	}
 }
 
+// ForgiveBacklog says that a breakpoint is still quiet, however many hits it has had since another's flood began.
+func (p *Process) ForgiveBacklog(id uint32) {
+	if !p.use() {
+		return
+	}
+	isBehind := p.header.head.Load()-p.header.acked.Load() >= smallWindow
+	if p.done(); isBehind { // or else the stub does it
+		p.eachTrigger(id, func(t *trigger) { t.backlog = 0 })
+	}
+}
+
 // HushTime is how long Hush lasts.
 const HushTime = 40 * time.Millisecond
 
