@@ -126,7 +126,22 @@ func (x *setter) Outlives(variable, other uint64) bool {
 		return false
 	}
 	own := variables.Span{Start: x.frames[0].SP, End: x.frames[0].CFA}
-	return own.Contains(variable) && own.Contains(other)
+	if !own.Contains(variable) || !own.Contains(other) {
+		return false
+	}
+	// Each turn of a loop has variables and objects of its own, but they all take the same slots.
+	depth := x.depthOf(variable)
+	return !x.tables.variables.IsInLoop(x.frames[0].withSource()) || depth > 0 && depth <= max(x.depthOf(other), 1)
+}
+
+// depthOf counts the blocks around the frame's variable that has an address. It is zero if no variable in scope has.
+func (x *setter) depthOf(addr uint64) int {
+	for _, b := range x.frames[0].bindings(func(b *binding) bool { return b.Found() && !b.Escaped }) {
+		if start, ok := b.inOneSlot(); ok && addr-start < uint64(b.Type.Size()) {
+			return max(b.Depth, 1)
+		}
+	}
+	return 0
 }
 
 // usesBuffer reports whether a thread was frozen in a write barrier, with a register that points into a P.

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/reader/machine"
+	"lull.example/lull/internal/reader/stack"
+	"lull.example/lull/internal/reader/values"
 	"lull.example/lull/internal/reader/variables"
 	"lull.example/lull/internal/target"
 )
@@ -54,15 +56,44 @@ func (w *frameWriter) toMemory(addr uint64, data target.Bytes) {
 	}
 }
 
-// checkLoaded fails if the innermost frame may go on using what it has stored in some memory outside it, or loaded from there. A store
-// or a comparison counts unless it is known to have gone elsewhere. If a load's address is not known any more, it counts if it has the same value.
+// checkLoaded applies checkLoadedBy to the goroutine of the place, and to all that are at breakpoints. The engineer
+// has seen those at the start of a line. For any other, the assignment might as well have come a moment later.
 func (w *frameWriter) checkLoaded(memory variables.Span, was []byte) error {
-	if w.still == nil || w.still.frames[0].Regs == nil || w.still.frames[0].Compiled == nil {
+	if w.still != nil {
+		if err := w.checkLoadedBy(w.still.frames[0], memory, was); err != nil || w.own != nil {
+			return err
+		}
+	}
+	region, err := w.Region(memory.Start)
+	if err != nil {
+		return err
+	}
+	for _, thread := range w.process.target.Parked() {
+		st, err := w.process.stillAtHit(thread.Hit)
+		if err != nil {
+			return err
+		}
+		err = st.read(1, func() error {
+			if region == values.Stack && !st.owner.Stack.Contains(memory.Start) {
+				return nil
+			}
+			return w.checkLoadedBy(st.frames[0], memory, was)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkLoadedBy fails if an innermost frame may go on using what it has stored in some memory, or loaded from there. A store
+// or a comparison counts unless it is known to have gone elsewhere. If a load's address is not known any more, it counts if it has the same value.
+func (w *frameWriter) checkLoadedBy(top stack.Frame, memory variables.Span, was []byte) error {
+	if top.Regs == nil || top.Compiled == nil {
 		return nil
 	}
-	top := w.still.frames[0]
-	if memory.Overlaps(variables.Span{Start: top.SP, End: top.CFA}) {
-		return nil
+	if w.own != nil && memory.Overlaps(variables.Span{Start: top.SP, End: top.CFA}) {
+		return nil // the uses of a variable are known, and obstacle judges by them
 	}
 	for _, store := range w.tables.variables.RecentStores(top.Compiled, top.At) {
 		if addr, ok := w.addressOf(store, top); !ok || memory.Overlaps(variables.Span{Start: addr, End: addr + uint64(store.Size)}) {
@@ -70,6 +101,9 @@ func (w *frameWriter) checkLoaded(memory variables.Span, was []byte) error {
 		}
 	}
 	errLoaded := fmt.Errorf("%s cannot be set here, since the optimised code may go on using the value that it has just read: step past a call, and try again, or %s", w.name, w.tables.places.Unoptimise(top.Compiled))
+	if w.own == nil && w.tables.variables.HasUsedSlots(top.At, int64(memory.Start-top.CFA), int64(memory.End-top.CFA)) {
+		return errLoaded
+	}
 	for _, load := range w.tables.variables.RecentLoads(top.At) {
 		if addr, ok := w.addressOf(load, top); ok && memory.Overlaps(variables.Span{Start: addr, End: addr + uint64(load.Size)}) || !ok && load.SetsFlags {
 			return errLoaded

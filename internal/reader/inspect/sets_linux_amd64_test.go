@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 )
 
@@ -15,6 +16,22 @@ func TestASetDoesWhatGoWouldOrIsRefused(t *testing.T) {
 			{"initial", "data[0] = 'X'", "", "aaX"},
 			{"initial", "l.body[0] = 'X'", "", "aaX"},
 			{"overwrite", "into = from", "", "yy"},
+			{"global", "main.limit = 100", "just read", "7"},
+			{"framed", "t.size = 100", "just read", "7"},
+			{"unread", "t.size = 100", "", "97"},
+			{"unread", "main.limit = 100", "", "7"},
+			{"collected", `err = errors.New("new"); err.s = cause`, "", strings.Repeat("late", 6)},
+			{"aliased", "f = newFrame(0, 1)", "", "[0 7 0]"},
+			{"aliased", "f = newFrame(1, 0)", "share some", "[7 0 0]"},
+			{"tracked", "cleaned = []int16{1}", "cleanups", "true"},
+			{"tracked", "finalized = []int32{1}", "finalizers", "true"},
+			{"tracked", "watched = []float32{1}", "weak pointers", "true"},
+		},
+		"debug-main": {
+			{"turns", "chosen = &each", "may outlive", "1"},
+			{"turns", "chosen = &spare", "", "2"},
+			{"framed", "t.size = 100", "", "97"},
+			{"global", "main.limit = 100", "", "97"},
 		},
 		"plain": {
 			{"initial", "data[0] = 'X'", sharesBytes, "aaa"},
@@ -43,6 +60,9 @@ func TestASetDoesWhatGoWouldOrIsRefused(t *testing.T) {
 					for statement := range strings.SplitSeq(c.statements, "; ") {
 						must.Succeed(t, err)
 						variable, value, _ := strings.Cut(statement, " = ")
+						if strings.HasPrefix(variable, "main.") { // as with --process
+							place = api.Place{}
+						}
 						_, err = x.Set(place, variable, value)
 					}
 					if c.refusal == "" {

@@ -31,6 +31,10 @@ type Space interface {
 	Region(addr uint64) (Region, error)
 	// Outlives reports whether one variable on a stack is sure to last as long as another.
 	Outlives(variable, other uint64) bool
+	// IsInBinary reports whether an address is that of a global or a constant.
+	IsInBinary(addr uint64) bool
+	// MayBeTracked reports whether the program may give a value of a type, or a part of one, a finalizer, a cleanup or a weak pointer.
+	MayBeTracked(typ types.Type) bool
 	// MayBeString reports whether some bytes of a slice may also be those of a string.
 	MayBeString(addr, size uint64) bool
 }
@@ -47,6 +51,16 @@ type Assignment struct {
 	space   Space
 	to      expr.Value
 	onStack bool
+	// unscanned says that the collector never looks at the variable, as at one that an earlier assignment has made.
+	unscanned bool
+	copies    []keptCopy
+}
+
+// A keptCopy says at which offset of Kept a value has been put.
+type keptCopy struct {
+	of      expr.Value
+	start   uint64
+	isFixed bool
 }
 
 // ErrMayBeString refuses an assignment that might change a string, or let the program do so.
@@ -56,6 +70,8 @@ var (
 	errAllocates = errors.New("that needs a new object in the service's heap, and lull runs no code there: use one that the service has")
 	errEscapes   = errors.New("the value points into a goroutine's stack, which the variable may outlive")
 	errFreed     = errors.New("the value points to memory that has been freed")
+	errTracked   = errors.New("the service adds finalizers, cleanups or weak pointers to such data, which must then be in its heap: use a value that the service has")
+	errOverlaps  = errors.New("parts of the new value share some of their memory: use a value that the service has")
 	errTooLarge  = fmt.Errorf("a new value may have at most %d bytes", MaxNew)
 )
 
@@ -73,7 +89,7 @@ func Assign(space Space, to, from expr.Value) (*Assignment, error) {
 		if region == Freed {
 			return nil, errors.New("the variable is in memory that has been freed")
 		}
-		a.onStack = region == Stack
+		a.onStack, a.unscanned = region == Stack, region == Elsewhere && !space.IsInBinary(to.Addr)
 	}
 	if err := a.fill(&a.Value, 0, from); err != nil {
 		return nil, err
@@ -175,10 +191,14 @@ func (a *Assignment) box(out *target.Bytes, at uint64, v expr.Value) error {
 func (a *Assignment) pointer(out *target.Bytes, at uint64, inner expr.Value, fixed bool) error {
 	if expr.IsTemporary(inner.Addr) {
 		// The program might give a struct a finalizer, which only the heap's objects can have.
-		if fixed || inner.Type != nil && !hasPointers(inner) && !is[*types.Struct](inner.Type) {
-			return a.keep(out, at, inner)
+		switch {
+		case fixed:
+		case inner.Type == nil || hasPointers(inner) || is[*types.Struct](inner.Type):
+			return errAllocates
+		case a.space.MayBeTracked(inner.Type):
+			return errTracked
 		}
-		return errAllocates
+		return a.keep(out, at, inner, fixed)
 	}
 	if !fixed && inner.Type != nil && a.space.MayBeString(inner.Addr, inner.Size()) && !a.isResliced(inner) {
 		return ErrMayBeString
@@ -188,11 +208,11 @@ func (a *Assignment) pointer(out *target.Bytes, at uint64, inner expr.Value, fix
 		return err
 	case region == Freed:
 		return errFreed
-	case region == Heap && out == &a.Value:
+	case region == Heap && out == &a.Value && !a.unscanned:
 		a.Shaded = append(a.Shaded, inner.Addr)
 		return nil
 	case fixed:
-		return a.keep(out, at, inner)
+		return a.keep(out, at, inner, fixed)
 	case region == Heap:
 		return errAllocates
 	case out == &a.Value && a.staysOnStack(at, inner):
@@ -230,14 +250,29 @@ func encloses(whole, part expr.Value) bool {
 	return whole.Addr <= part.Addr && part.Addr+part.Size() <= whole.Addr+whole.Size()
 }
 
-func (a *Assignment) keep(out *target.Bytes, at uint64, v expr.Value) error {
+// keep points a word at a copy of a value. Pointers into one object lead to one copy.
+func (a *Assignment) keep(out *target.Bytes, at uint64, v expr.Value, fixed bool) error {
+	link := func(offset uint64) {
+		binary.LittleEndian.PutUint64(out.Data[at:], offset)
+		out.Links = append(out.Links, at)
+	}
+	for _, c := range a.copies {
+		switch overlaps := c.of.Addr < v.Addr+v.Size() && v.Addr < c.of.Addr+c.of.Size(); {
+		case !overlaps || c.isFixed != fixed:
+		case encloses(c.of, v):
+			link(c.start + v.Addr - c.of.Addr)
+			return nil
+		case !fixed:
+			return errOverlaps
+		}
+	}
 	start := uint64(len(a.Kept.Data))
+	a.copies = append(a.copies, keptCopy{v, start, fixed})
 	if v.Size() > MaxNew-start {
 		return errTooLarge
 	}
 	a.Kept.Data = append(a.Kept.Data, make([]byte, max((v.Size()+wordSize-1)&^(wordSize-1), wordSize))...)
-	binary.LittleEndian.PutUint64(out.Data[at:], start)
-	out.Links = append(out.Links, at)
+	link(start)
 	if uint64(len(a.Kept.Data)) > MaxNew {
 		return errTooLarge
 	}

@@ -228,3 +228,17 @@ func (f *Finder) RegisterCopies(compiled *symbols.Func, pc uint64, from, to int6
 	}
 	return copies
 }
+
+// IsInLoop reports whether a frame may come to its place again.
+func (f *Finder) IsInLoop(frame Frame) bool {
+	x := f.listerOf(frame)
+	return x == nil || x.goal < 0 || x.fn.isInLoop(x.goal)
+}
+
+// HasUsedSlots reports whether optimised code may have read or written its frame between two offsets since its last call.
+func (f *Finder) HasUsedSlots(pc uint64, from, to int64) bool {
+	fn, slots := f.optimisedAt(pc), frameBytes{machine.Cell{Kind: machine.Slot, At: from}, to - from}
+	return fn != nil && slices.ContainsFunc(fn.sinceLastCall(fn.code.Find(pc)), func(in *machine.Instruction) bool {
+		return slots.isLoadedBy(in) || in.Writes(slots.Cell, slots.size)
+	})
+}
