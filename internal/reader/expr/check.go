@@ -24,6 +24,8 @@ type Scope struct {
 	// File is nil if the source is not known. With no Frame, it is not needed.
 	File *File
 	Line int
+	// FunctionLine is the first line of the function or literal, or zero.
+	FunctionLine int
 	// Frame is nil among the globals.
 	Frame Frame
 	// Doubted is the memory that may not be as the source has it. Only a reader can tell what to make of it.
@@ -53,6 +55,8 @@ type Variable struct {
 	Missing error
 	// Inferred says that its place rests on assumptions about the optimiser.
 	Inferred bool
+	// Isolated says that it is a plain number or string to which nothing points, so that no call can change it.
+	Isolated bool
 	// Value is for a scope with an Image.
 	Value func() (Value, error)
 	// Code returns the stub's code for size bytes of it; higher bytes are rubbish. Addr is

@@ -59,6 +59,7 @@ type compiler struct {
 	undecided  bool // some passes are let by for a reader to test
 	leftOut    bool // some term is not compiled at all
 	mayFail    bool
+	effects    effects // of the terms that are left out
 	parameters map[*node]operand
 	work       int
 	forCopy    bool // the code is for image.Needs, not for the stub

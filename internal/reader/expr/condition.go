@@ -53,14 +53,15 @@ func (s *Scope) Condition(source string) (compiled Condition, err error) {
 	}
 	root, _ := Parse(source)
 	var rest []string
+	var before effects
 	for _, term := range terms(root) {
 		text := textOf(source, term)
 		e, err := s.Check(text)
 		if err != nil {
 			return compiled, err
 		}
-		c, code := s.compile(e, true)
-		if c.err != nil {
+		c, code := s.compile(e, true, before)
+		if before = c.effects; c.err != nil {
 			return compiled, fmt.Errorf("%s: %w", text, c.err)
 		}
 		if len(rest) > 0 && c.mayFail { // what comes before it may be its guard
@@ -84,8 +85,9 @@ func (s *Scope) Condition(source string) (compiled Condition, err error) {
 }
 
 // compile is test, with a new compiler. A pass that would read what is doubted is taken to be as wanted.
-func (s *Scope) compile(e *Expr, wanted bool) (*compiler, *cond.Expr) {
+func (s *Scope) compile(e *Expr, wanted bool, before effects) (*compiler, *cond.Expr) {
 	c := newCompiler(s.Program)
+	c.effects = before
 	avoided := s.Doubted
 	if len(e.Variables) == 0 { // a doubt that is only a precaution would cost the hits of conditions on a loop's counters
 		avoided = s.Stale
@@ -127,7 +129,7 @@ func (s *Scope) sure(source string) *cond.Expr {
 	if err != nil {
 		return nil
 	}
-	c, code := s.compile(e, false)
+	c, code := s.compile(e, false, effects{})
 	if _, err := cond.Compile(code, 0); err != nil || c.err != nil || c.leftOut {
 		return nil
 	}
@@ -164,6 +166,10 @@ func (c *compiler) test(n *node, wanted bool) *cond.Expr {
 		return cond.Or(x, y)
 	case c.err != nil:
 		return guess
+	case c.effects.mayChange(n):
+		c.undecided, c.leftOut = true, true
+		c.effects.add(n)
+		return guess
 	}
 	var code *cond.Expr
 	switch {
@@ -181,6 +187,7 @@ func (c *compiler) test(n *node, wanted bool) *cond.Expr {
 	}
 	if errors.Is(c.err, ErrNotInStub) {
 		c.err, c.undecided, c.leftOut = nil, true, true
+		c.effects.add(n)
 		return guess
 	}
 	return code

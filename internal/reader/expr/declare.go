@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"lull.example/lull/internal/base/goparse"
 )
 
 // A File is what a source file says about names that the DWARF leaves out.
@@ -43,6 +45,10 @@ type Declaration struct {
 	// From and To are the lines of its scope, if it is inside a function.
 	From int `json:"f,omitempty"`
 	To   int `json:"e,omitempty"`
+	// Literal is the first line of the function literal that declares it, if one does.
+	Literal int `json:"w,omitempty"`
+	// Measured has the local variables that its source names, as in len(buffer), with the lines that declare them.
+	Measured map[string]int `json:"l,omitempty"`
 
 	// Receiver is a getter's, and starts with * if it is a pointer. Guards are pairs of a
 	// condition and what is returned if it holds, which come before the Value.
@@ -60,14 +66,14 @@ type Declaration struct {
 	Mentions *Mentions `json:"m,omitempty"`
 }
 
-// LocalNames returns a file's imports, and what it declares inside functions.
+// LocalNames returns a file's imports, and what it declares inside functions. The parser must have resolved its names.
 func LocalNames(files *token.FileSet, file *ast.File) *File {
 	names := &File{Package: file.Name.Name, Imports: importsOf(file)}
 	var lines []int
 	for _, spec := range localTypes(file) {
 		names.LocalTypes, lines = append(names.LocalTypes, spec.Name.Name), append(lines, files.Position(spec.Pos()).Line)
 	}
-	ast.Inspect(file, func(node ast.Node) bool {
+	ast.PreorderStack(file, nil, func(node ast.Node, around []ast.Node) bool {
 		var list []ast.Stmt
 		switch node := node.(type) {
 		case *ast.FuncDecl:
@@ -84,8 +90,13 @@ func LocalNames(files *token.FileSet, file *ast.File) *File {
 		}
 		for _, statement := range list {
 			if statement, ok := statement.(*ast.DeclStmt); ok && statement.Decl.(*ast.GenDecl).Tok != token.VAR {
-				for _, d := range declarations(statement.Decl.(*ast.GenDecl), func(pos token.Pos) int { return files.Position(pos).Line }) {
-					d.To = files.Position(node.End()).Line
+				for _, d := range declarations(statement.Decl.(*ast.GenDecl), around[1], func(pos token.Pos) int { return files.Position(pos).Line }) {
+					d.To = goparse.LastLineOfScope(files, node, around[len(around)-1])
+					for _, outer := range around {
+						if is[*ast.FuncLit](outer) {
+							d.Literal = files.Position(outer.Pos()).Line
+						}
+					}
 					for i, line := range lines {
 						if d.Kind == token.TYPE && line == d.From && names.LocalTypes[i] == d.Name {
 							d.Iota = i
@@ -142,9 +153,10 @@ func PackageNames(file *ast.File) File {
 	for _, declaration := range file.Decls {
 		switch declaration := declaration.(type) {
 		case *ast.GenDecl:
-			names.Declarations = append(names.Declarations, declarations(declaration, func(token.Pos) int { return 0 })...)
+			names.Declarations = append(names.Declarations, declarations(declaration, declaration, func(token.Pos) int { return 0 })...)
 		case *ast.FuncDecl:
-			if d := functionOf(declaration); declaration.Recv != nil || d.Results != "" || d.Mentions != nil || endsWithSlice(declaration.Type.Params) {
+			hidesBuiltin := types.Universe.Lookup(declaration.Name.Name) != nil
+			if d := functionOf(declaration); hidesBuiltin || declaration.Recv != nil || d.Results != "" || d.Mentions != nil || endsWithSlice(declaration.Type.Params) {
 				names.Declarations = append(names.Declarations, d)
 			}
 		}
@@ -220,13 +232,30 @@ func sourceOf(e ast.Expr) string {
 		return ""
 	}
 	text := types.ExprString(e)
-	if len(text) > maxDeclared || strings.Contains(text, "…") {
+	if len(text) > maxDeclared {
 		return tooLong
+	}
+	for part := range ast.Preorder(e) {
+		if literal, ok := part.(*ast.CompositeLit); ok && len(literal.Elts) > 0 { // which the text leaves out
+			return tooLong
+		}
 	}
 	return text
 }
 
-func declarations(group *ast.GenDecl, line func(token.Pos) int) (list []Declaration) {
+// variablesIn finds those that an expression names, and that are declared within a function.
+func variablesIn(e ast.Expr, function ast.Node, line func(token.Pos) int) map[string]int {
+	found := map[string]int{}
+	for part := range ast.Preorder(e) {
+		if name, ok := part.(*ast.Ident); ok && name.Obj != nil && name.Obj.Kind == ast.Var && function.Pos() <= name.Obj.Pos() && name.Obj.Pos() < e.Pos() {
+			found[name.Name] = line(name.Obj.Pos())
+		}
+	}
+	return found
+}
+
+// declarations takes the top-level declaration that has the group in it.
+func declarations(group *ast.GenDecl, outermost ast.Node, line func(token.Pos) int) (list []Declaration) {
 	var last *ast.ValueSpec // that has values, which those after it repeat
 	for iota, spec := range group.Specs {
 		switch spec := spec.(type) {
@@ -248,6 +277,7 @@ func declarations(group *ast.GenDecl, line func(token.Pos) int) (list []Declarat
 				}
 				if group.Tok == token.CONST && last != nil && i < len(last.Values) && name.Name != "_" {
 					d := Declaration{Kind: token.CONST, Name: name.Name, Type: sourceOf(last.Type), Value: sourceOf(last.Values[i]), From: line(spec.End())}
+					d.Measured = variablesIn(last.Values[i], outermost, line)
 					if strings.Contains(d.Value, "iota") {
 						d.Iota = iota
 					}

@@ -42,7 +42,8 @@ func (c *checker) localDeclaration(name string) (found *Declaration) {
 		return nil
 	}
 	for i, d := range c.File.Declarations {
-		if d.Name == name && d.From < c.Line && c.Line <= d.To && (found == nil || d.From > found.From) {
+		isOutside := c.Line == d.To && 0 < c.FunctionLine && c.FunctionLine < d.Literal // as is the call in }(x)
+		if d.Name == name && d.From < c.Line && c.Line <= d.To && !isOutside && (found == nil || d.From > found.From) {
 			found = &c.File.Declarations[i]
 		}
 	}
@@ -230,6 +231,13 @@ func (c *checker) declared(d *Declaration, scope *Scope, checked bool) (found me
 		return found, err
 	case d.Type != "":
 		source = "(" + d.Type + ")(" + source + ")"
+	}
+	for name, line := range d.Measured {
+		v := c.expr.scope.Frame.Variable(name)
+		if v == nil || v.Type == nil || v.Line != line {
+			return found, fmt.Errorf("the constant %s cannot be worked out, since the type of the variable %s of line %d is not known here", d.Name, name, line)
+		}
+		inner.bound[name] = &node{kind: local, typ: v.Type, variable: v}
 	}
 	found.value, err = inner.parsed(source, func(root ast.Expr) (*node, error) {
 		rewritten, err := inner.rewrite(root)

@@ -6,6 +6,8 @@ import (
 	"go/token"
 	"slices"
 	"strings"
+
+	"lull.example/lull/internal/base/goparse"
 )
 
 // A Part names what an assignment changes, as far as that shows without types: the
@@ -215,7 +217,7 @@ func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.
 				}
 				v.declaredOn = slices.Compact(v.declaredOn)
 			} else if scope := innermostScope(around); v != nil && scope != ast.Node(fn.body) {
-				v.Until, v.Tested = fn.linesOf(scope).Last, callsAfter(node, scope)
+				v.Until, v.Tested = goparse.LastLineOfScope(fn.files, scope, around[max(slices.Index(around, scope)-1, 0)]), callsAfter(node, scope)
 			}
 		case v == nil, v.isPointer && a.part != Whole, a.part == Whole && sameVariable(value, name):
 		case v.owner != fn && a.part == Whole:

@@ -26,7 +26,7 @@ func (s *scope) typed() *expr.Scope {
 	}
 	if len(s.frames) > 0 {
 		f := s.frames[0]
-		s.checked.Package, s.checked.Line = f.Func.Package(), f.Line
+		s.checked.Package, s.checked.Line, s.checked.FunctionLine = f.Func.Package(), f.Line, f.Func.DeclLine()
 		s.checked.File = s.process.finder(s.tables).Digest(f.File).Names
 		if s.checked.File != nil && strings.Contains(f.Func.Name, ".func") {
 			s.checked.Package = (&index{s.tables, s.process}).packageOfFile(s.checked.Package, s.checked.File.Package, f.File)
@@ -99,6 +99,8 @@ func (f *frameNames) find(name string) *expr.Variable {
 			v.Private = f.privateSlots(at)
 		}
 		v.Type, v.Value = f.typeOf(at), func() (expr.Value, error) { return f.valueOf(at), nil }
+		_, isBasic := v.Type.(*types.Basic)
+		v.Isolated = isBasic && !at.Escaped && !at.Captured && at.Source != nil && !at.Source.Opaque && len(at.Source.Paths) == 0
 	}
 	return v
 }

@@ -45,6 +45,12 @@ var hooks = map[string]hook{
 	"runtime.morestack.abi0":     refuses(ErrLimit, "its stack is full"),
 	"runtime.morestackc":         refuses(ErrLimit, "its stack is full"),
 
+	// A call has a stack of its own, so a list of its callers would lack those of the stopped goroutine.
+	"runtime.Stack":                      refuses(ErrUnsupported, asksForCallers),
+	"runtime.(*unwinder).initAt":         func(m *Machine) bool { m.listsCallers = false; return false },
+	"runtime.tracebackPCs":               func(m *Machine) bool { m.listsCallers = true; return false },
+	"runtime.(*unwinder).finishInternal": passOutermostFrame,
+
 	"runtime.gwrite":     returns, // which is print, and what the runtime says before it gives up
 	"runtime.throw":      giveUp,
 	"runtime.fatal":      giveUp,
@@ -91,6 +97,16 @@ func refuses(why error, what string) hook {
 		refuse(why, "%s", what)
 		return true
 	}
+}
+
+const asksForCallers = "it asks for its callers"
+
+// passOutermostFrame lets only a panic unwind that far.
+func passOutermostFrame(m *Machine) bool {
+	if m.listsCallers {
+		refuse(ErrUnsupported, asksForCallers)
+	}
+	return false
 }
 
 // exit is where the called function returns to.

@@ -57,6 +57,8 @@ type Machine struct {
 	random         uint64
 	fetches        int
 	returned       bool
+	// listsCallers says that the runtime's latest walk of the stack is for runtime.Caller or its like.
+	listsCallers bool
 }
 
 // New returns a machine that has copied nothing yet. Its level is above that of any machine in its Memory.

@@ -38,12 +38,14 @@ func (b *Build) findFunctions(name string) ([]string, error) {
 			matches[written] = append(matches[written], fn.Name)
 		}
 	}
-	for written, names := range matches {
+	// The program's own come first, since the whole path of a standard package may be the name of one of them.
+	names := preferOwn(slices.Collect(maps.Keys(matches)), func(written string) bool { return b.isLibrary(matches[written][0]) })
+	for _, written := range names {
 		if given := plainName.Replace(name); plainName.Replace(written) == given || plainName.Replace(symbols.DisplayName(written)) == given {
-			return names, nil
+			return matches[written], nil
 		}
 	}
-	switch names := preferOwn(slices.Collect(maps.Keys(matches)), func(written string) bool { return b.isLibrary(matches[written][0]) }); len(names) {
+	switch len(names) {
 	case 0:
 		return nil, &source.NotFoundError{Message: fmt.Sprintf("the build has no function %s%s", name, b.hintFunction(name))}
 	case 1:

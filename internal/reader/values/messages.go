@@ -17,8 +17,13 @@ const lazyField = "XXX_lazyUnmarshalInfo"
 
 var errUndecoded = errors.New("it may be set but not decoded yet, and its getter cannot be run")
 
+// isMessage goes by names that only generated code has.
 func isMessage(s *types.Struct) bool {
-	return s.NumFields() > 0 && strings.HasSuffix(definedName(s.Field(0).Type()), ".MessageState")
+	return s.NumFields() > 0 && definedName(s.Field(0).Type()) == "google.golang.org/protobuf/internal/impl.MessageState" || hasLazyField(s)
+}
+
+func hasLazyField(s *types.Struct) bool {
+	return slices.ContainsFunc(slices.Collect(s.Fields()), func(field *types.Var) bool { return field.Name() == lazyField })
 }
 
 // lazyGetter returns the name of the method that has the true value of a struct's field, or "" if the field has.
@@ -26,7 +31,7 @@ func lazyGetter(v expr.Value, i int) string {
 	structure := v.Type.Underlying().(*types.Struct)
 	name, isHidden := strings.CutPrefix(structure.Field(i).Name(), "xxx_hidden_")
 	if !isHidden || !is[*types.Pointer](structure.Field(i).Type()) || has(structure.Field(i).Type().Underlying().(*types.Pointer).Elem(), types.IsString) ||
-		!slices.ContainsFunc(slices.Collect(structure.Fields()), func(field *types.Var) bool { return field.Name() == lazyField }) {
+		!hasLazyField(structure) {
 		return ""
 	}
 	var r reading
