@@ -69,11 +69,9 @@ func (w *frameWriter) checkLoaded(memory variables.Span, was []byte) error {
 		return err
 	}
 	for _, thread := range w.process.target.Parked() {
-		st, err := w.process.stillAtHit(thread.Hit)
-		if err != nil {
-			return err
-		}
-		err = st.read(1, func() error {
+		st := w.process.newStill(w.tables)
+		st.at = st.stacks.AtHit(thread)
+		err := st.read(1, func() error {
 			if region == values.Stack && !st.owner.Stack.Contains(memory.Start) {
 				return nil
 			}
