@@ -13,7 +13,8 @@ func Halt(t testing.TB, pid int) {
 	t.Helper()
 	Check(t, syscall.Kill(pid, syscall.SIGSTOP))
 	Until(t, "every thread has stopped", func() bool {
-		threads, _ := proc.Threads(pid) // one that has been killed meanwhile runs no more either
+		_ = syscall.Kill(pid, syscall.SIGSTOP) // the kernel drops one that a thread takes while another is in an exec
+		threads, _ := proc.Threads(pid)        // one that has been killed meanwhile runs no more either
 		return !slices.ContainsFunc(threads, func(tid int) bool {
 			stat, err := proc.ReadStat(tid)
 			return err == nil && stat.State != 'T' && !stat.Zombie()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -53,7 +54,7 @@ func TestAFounderOnItsLoneDiskConfirmsNothingUnheard(t *testing.T) {
 	rig.Check(t, founder.RestartWith("--join", join))
 	c.awaitStatus("the founder answers", func(api.Status) bool { return true })
 	own.Refused("may be old", "revoke", "ada")
-	own.Refused("may be old", "invite", "--user", "bob")
+	own.Refused("earlier hosts (h1)", "invite", "--user", "bob")
 	own.Refused("may be old", "break", "counter", "main.serve", "--log", "lost")
 	rig.Check(t, c.Hosts[0].Restart())
 	c.awaitProcesses(1)
@@ -224,5 +225,23 @@ func TestANewLeaderNamesTheHostsWhoseProcessesItLacks(t *testing.T) {
 		if said := c.Admin.Do(command...); !strings.Contains(said, "any processes on h2 are missing") {
 			t.Errorf("%q says %s", command, said)
 		}
+	}
+}
+
+// The hosts stand for 2.6 s without a leader, in which the next one keeps the stop.
+func TestADeposedLeaderLeavesItsStopToTheNext(t *testing.T) {
+	t.Parallel()
+	c := threeOn(t, 1)
+	c.Admin.Do("break", "counter", "main.serve", "--times", "1")
+	reply := c.send(0, "stranded", "")
+	c.Admin.Wait()
+	followers, cut := c.followers(), time.Now()
+	for _, d := range followers {
+		rig.Check(t, d.Kill())
+	}
+	<-reply
+	const lease, standstill = 2 * time.Second, 2600 * time.Millisecond
+	if stood := time.Since(cut); stood < lease+standstill/2 {
+		t.Errorf("the request went on after %v", stood)
 	}
 }

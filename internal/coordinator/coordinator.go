@@ -96,6 +96,7 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 
 	c := &coordinator{ctx: ctx, member: m, term: term, address: m.address, began: time.Now(), db: db, audit: &access.Audit{DB: db}, hosts: hosts.NewTable()}
+	m.hosts.Store(c.hosts)
 	c.hits = hits.New(db, func(ctx context.Context, patient bool) string { return c.recovery.AwaitHosts(ctx, patient) })
 	db.Post(restore.NoteAuditEnd, func(error) {}) // the disk reports its own trouble
 	err = c.openFiles(config)
@@ -140,7 +141,9 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 			c.pauses.KeepStopForShutdown(ctx)
 		}
 		end()
-		c.pauses.ResumeForShutdown()
+		if shown, _ := c.floor.Hits(); shown == nil || term.Ctx.Err() == nil { // or else the next term keeps that stop
+			c.pauses.ResumeForShutdown()
+		}
 		stop()
 	})
 	m.front.serve(running, term, c.routes())

@@ -25,6 +25,7 @@ import (
 	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/restore"
@@ -43,6 +44,7 @@ type member struct {
 	front    front
 	mirror   *blobs.Mirror
 	floor    atomic.Pointer[floor.Floor] // the present term's
+	hosts    atomic.Pointer[hosts.Table] // likewise
 	mayBeOld bool                        // the disk, as far as the next term knows
 	outdated atomic.Pointer[string]      // why the disk is old, from the term that has found that out
 }
@@ -177,6 +179,7 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 		Guard:      access.CoordinatorsOnly(m.issuer),
 		Unanswered: m.hail,
 		CheckRoom:  m.checkRoom,
+		Hosts:      m.countHosts,
 		IsPaused:   m.isPaused,
 	})
 	m.front.member, m.front.toLeader = m.Member, rpc.NewTransport(peer.Coordinator)
@@ -236,4 +239,12 @@ func (m *member) checkRoom() error {
 		folder = string(m.config.Home)
 	}
 	return statefile.CheckRoom(folder, 0, "snapshots")
+}
+
+func (m *member) countHosts() int {
+	present := m.hosts.Load()
+	if present == nil {
+		return 0
+	}
+	return len(slices.DeleteFunc(present.Connected(), (*hosts.Link).IsSilent))
 }

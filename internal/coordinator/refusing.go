@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/admin"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/restore"
@@ -22,6 +23,7 @@ func (m *member) serveTerm(shutdown context.Context, term *replica.Term) error {
 	defer end()
 	defer context.AfterFunc(term.Ctx, end)()
 	defer m.floor.Store(nil)
+	defer m.hosts.Store(nil)
 	why, err := store.Read(term.DB, restore.Outdated)
 	if err != nil {
 		return err
@@ -88,8 +90,12 @@ func (c *coordinator) unlessInDoubt(guard rpc.Guard, awaitsHosts func() bool) rp
 	return func(r *http.Request) (context.Context, error) {
 		ctx, err := guard(r)
 		if err == nil && c.member.config.Join != "" && !c.recoveries.Vouched() && awaitsHosts() {
-			return ctx, rpc.Errorf(rpc.Unavailable, "the coordinator has a ticket, but its disk knows of no other coordinator and may be old, so it changes nothing "+
-				"until a host or another coordinator calls it; if it is the only one, start `lull coordinator` without the ticket")
+			awaited := "a host"
+			if unheard := c.recoveries.Unheard(c.orders.Get(), c.hosts); len(unheard) > 0 {
+				awaited = "one of its earlier hosts (" + hosts.NameSome(unheard) + ")"
+			}
+			return ctx, rpc.Errorf(rpc.Unavailable, "the coordinator has a ticket, but its disk knows of no other coordinator and may be old, so it changes nothing until %s "+
+				"or another coordinator calls it; run `lull forget` for hosts that are gone, or start it without the ticket if it is the only one", awaited)
 		}
 		return ctx, err
 	}

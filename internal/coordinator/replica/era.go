@@ -16,7 +16,8 @@ import (
 )
 
 // Each restore, and each start of a survivor by itself, begins an era. Terms and indexes mean nothing from one era to another,
-// so every call between members names the caller's. A member that hears of a later era sets its state aside, and joins anew.
+// so every call between members names the caller's. A member that hears of a later era sets its state aside and joins anew,
+// unless that era was begun by mistake: see contest.go.
 
 // eras has the era of a state, or of a log. The first is 0.
 var eras = store.Table[int64]("era")
@@ -30,6 +31,7 @@ const eraKey, seedsKey = "era", "addresses"
 func Detach(tx *store.Tx, after int64) {
 	dropMembers(tx)
 	eras.Put(tx, eraKey, max(after+1, Era(tx)+1, time.Now().UnixMilli()))
+	unproven.Put(tx, eraKey, true)
 }
 
 // Era returns a state's.
@@ -48,13 +50,12 @@ func dropMembers(tx *store.Tx) {
 
 // An envelope goes with each call between members, as its session.
 type envelope struct {
-	Era  int64  `json:"era"`
-	From string `json:"from"`
-	To   string `json:"to"`
+	Era int64  `json:"era"`
+	To  string `json:"to"`
 }
 
 func (m *Member) dial(address string) *rpc.Client {
-	text, _ := json.Marshal(envelope{m.era, m.config.Address, address}) // it always encodes
+	text, _ := json.Marshal(envelope{m.era, address}) // it always encodes
 	return m.config.Dial(address).InSession(string(text))
 }
 
@@ -66,19 +67,9 @@ func envelopeOf(r *http.Request) (e envelope) {
 
 var errOtherEra = rpc.Errorf(rpc.Unavailable, "one of the two coordinators has a disk from before the fleet was restored")
 
-// guardAnyEra admits a member, and gives way to one of a later era.
-func (m *Member) guardAnyEra(r *http.Request) (context.Context, error) {
-	ctx, err := m.Guard(r)
-	if e := envelopeOf(r); err == nil && e.Era > m.era {
-		m.giveWay(e.Era, e.From)
-		return nil, errOtherEra
-	}
-	return ctx, err
-}
-
 // guardEra admits a member of this era.
 func (m *Member) guardEra(r *http.Request) (context.Context, error) {
-	ctx, err := m.guardAnyEra(r)
+	ctx, err := m.Guard(r)
 	if err == nil && envelopeOf(r).Era != m.era {
 		return nil, errOtherEra
 	}

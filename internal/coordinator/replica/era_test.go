@@ -40,6 +40,7 @@ func TestMembersOfAnEarlierEraGiveWay(t *testing.T) {
 			g.nodes[1].stop()
 			g.nodes[2].stop()
 			survivor.detach()
+			survivor.hosts.Store(1)
 			survivor.start()
 			g.confirm("after")
 			if second == "empty" {

@@ -131,6 +131,7 @@ type answer struct {
 	standing
 	Address string `json:"address"` // its own, which need not be the one that reached it
 	Era     int64  `json:"era"`
+	Proven  bool   `json:"proven"` // see contest.go
 	// LeadsAlone says that it leads with no log, and so has no standing.
 	LeadsAlone bool `json:"leads_alone"`
 	// Running says that it has passed the gate, and that its disk takes writes.
@@ -154,13 +155,13 @@ func (m *Member) poll(ctx context.Context, addresses []string) map[string]answer
 		}
 		calls.Go(func() {
 			a, err := askStanding.Call(ctx, m.client(address), m.config.Address)
-			mu.Lock()
-			defer mu.Unlock()
 			switch {
 			case err == nil && a.Era == m.era:
+				mu.Lock()
+				defer mu.Unlock()
 				answers[cmp.Or(a.Address, address)] = a
 			case err == nil && a.Era > m.era:
-				m.giveWay(a.Era, address)
+				m.meetLaterEra(ctx, address, a)
 			case m.config.Unanswered != nil:
 				m.config.Unanswered(address)
 			}
@@ -174,7 +175,7 @@ func (m *Member) poll(ctx context.Context, addresses []string) map[string]answer
 func (m *Member) answerPoll(_ context.Context, from string) (a answer, err error) {
 	m.addSeeds(from)
 	log := m.log.Load()
-	a = answer{Address: m.config.Address, Era: m.era}
+	a = answer{Address: m.config.Address, Era: m.era, Proven: m.isProven()}
 	if t := m.term.Load(); log == nil || log.isSuperseded { // its indexes are not the group's
 		a.LeadsAlone = t != nil && t.raft == nil
 		return a, nil

@@ -55,6 +55,8 @@ type Config struct {
 	Unanswered func(address string)
 	// IsPaused, if set, reports whether the end of a term would end a pause. A lone member then waits with starting or ending its log.
 	IsPaused func() bool
+	// Hosts, if set, counts the hosts that are in touch with the present term.
+	Hosts func() int
 	// CheckRoom, if set, fails while the disk has no room for what a leader must store.
 	CheckRoom func() error
 	// LogBytes is how much of the log is kept once it has been applied. Zero is the default.

@@ -42,6 +42,7 @@ type node struct {
 	dir, address string
 	seeds        []string
 	cut          atomic.Bool
+	hosts        atomic.Int32
 	isFull       atomic.Bool
 	meddler      atomic.Pointer[meddler]
 	member       atomic.Pointer[Member]
@@ -125,6 +126,7 @@ func (n *node) run(ctx context.Context) error {
 	m := must.Get(Open(Config{
 		State: must.Get(store.Open(filepath.Join(n.dir, "state"), store.Migration{})), LogPath: filepath.Join(n.dir, "log"),
 		Address: n.address, Seeds: n.seeds, LogBytes: n.logBytes, CheckRoom: n.checkRoom,
+		Hosts: func() int { return int(n.hosts.Load()) },
 		Dial:  func(address string) *rpc.Client { return rpc.NewClient(address, n.identity.Fingerprint, n.address) },
 		Guard: func(r *http.Request) (context.Context, error) { return r.Context(), nil },
 	}))

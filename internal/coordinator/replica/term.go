@@ -81,6 +81,7 @@ func (t *Term) serve(lead func(*Term) error) error {
 			m.Changed.Broadcast()
 		}
 	}()
+	go t.proveEra()
 	err = lead(t)
 	t.DB.Settle()
 	if t.Ctx.Err() != nil {

@@ -27,6 +27,7 @@ const (
 // The calls between members.
 var (
 	askStanding   = rpc.NewMethod[string, answer]("members/standing")
+	contest       = rpc.NewMethod[claim, bool]("members/contest")
 	askHears      = rpc.NewMethod[string, bool]("members/hears")
 	admit         = rpc.NewMethod[string, api.None]("members/admit")
 	appendEntries = rpc.NewMethod[*raft.AppendEntriesRequest, raft.AppendEntriesResponse]("members/append")
@@ -39,7 +40,8 @@ var (
 // Register serves the other members' calls on mux.
 func (m *Member) Register(mux *http.ServeMux) {
 	const small = 4 << 10
-	askStanding.Handle(mux, small, m.guardAnyEra, m.answerPoll)
+	askStanding.Handle(mux, small, m.Guard, m.answerPoll)
+	contest.Handle(mux, small, m.Guard, m.answerContest)
 	askHears.Handle(mux, small, m.guardEra, m.hears)
 	admit.Handle(mux, small, m.guardEra, m.admit)
 	appendEntries.Handle(mux, maxCallBytes, m.guardRaft, serve[*raft.AppendEntriesRequest, raft.AppendEntriesResponse](m))
