@@ -59,7 +59,7 @@ func start(t *testing.T, flags ...string) *fleet {
 		t.Fatalf("npm ci: %v\n%s", err, out)
 	}
 	f.Fleet = rig.Start(t, fleettest.Config{Hosts: 2})
-	f.api, brokers = f.Admin.API(), append(brokers, f.Dir)
+	f.api, brokers = f.Admin.API(), append(brokers, f.Dir, "processed")
 	for _, service := range services {
 		brokers = append(brokers, service+"-franz", service+"-kafkago", service+"-sarama")
 	}
@@ -212,7 +212,7 @@ func headingsFor(route string) (hops [][]string) {
 			hops = append(hops, []string{"sent earlier by " + from, "sent by " + from})
 		case "request": // its sender may have given up, or have had the answer before a capture came
 			hops = append(hops, []string{from, "sent earlier by " + from})
-		case "publish", "fetch", "franz", "franz-largest", "kafkago", "sarama", "sarama-async":
+		case "publish", "fetch", "franz", "franz-largest", "processed", "kafkago", "sarama", "sarama-async":
 			hops = append(hops, []string{"sent earlier by " + from})
 		default:
 			hops = append(hops, []string{from})

@@ -43,7 +43,7 @@ func (f *fleet) logAtLeaf(spec api.BreakpointSpec) int {
 	return rig.Must(api.Break.Call(f.t.Context(), f.api, spec)).ID
 }
 
-// passesOf clears a breakpoint, and returns the passes that its processes found to be for it. A busy agent may have left some unread, or undecided.
+// passesOf clears a breakpoint, and returns the passes that its processes found to be for it. A busy agent may have left some unread.
 func (f *fleet) passesOf(breakpoint int) (passes []api.Hit) {
 	rig.Must(api.Clear.Call(f.t.Context(), f.api, api.ClearRequest{ID: breakpoint}))
 	for page := (api.HitList{More: true}); page.More; passes = append(passes, page.Hits...) {
@@ -68,6 +68,9 @@ func (f *fleet) expect(spec api.BreakpointSpec, condition string) (check func(co
 			f.t.Errorf("%v picked %d requests, want %d, and %d others:\n%+v\n%+v", spec.Picks(), len(right), count, len(wrong), right, wrong)
 		}
 		for _, pass := range right {
+			if pass.Kind == api.HitUndecided {
+				f.t.Errorf("%v has an undecided pass: %+v", spec.Picks(), pass)
+			}
 			if _, err := strconv.Atoi(pass.Message); err != nil && !busyAgent.MatchString(pass.Note) {
 				f.t.Errorf("%v has a pass that was not read: %+v", spec.Picks(), pass)
 			}
@@ -148,7 +151,7 @@ func checkCrowdedPicks(f *fleet) {
 	for _, test := range []struct {
 		route, tag  string
 		picks, room int
-	}{{"http:a,grpc:b", "", 7, 7}, {"node:a,h2:b", "admin", 6, 6}, {"grpc:a,fast:b", "", 9, 7}, {"franz:a", "", 3, 2}} {
+	}{{"http:a,grpc:b", "", 7, 7}, {"node:a,h2:b", "admin", 6, 6}, {"grpc:a,fast:b", "", 9, 7}, {"franz:a", "", 6, 5}, {"publish:a", "admin", 4, 3}} {
 		mine, headers := f.logAtLeaf(api.BreakpointSpec{Mine: true}), []string{"Lull-Tag", test.tag}
 		var breakpoints []int
 		for i := range test.picks {

@@ -18,6 +18,8 @@ const (
 	WantsTraced Wanted = abi.LullWantsTraced
 	// WantsErrors makes a handler that fails pass ErrorFunction.
 	WantsErrors Wanted = abi.LullWantsErrors
+	// WantsClearStacks keeps the contexts of earlier goroutines out of a handler's stack.
+	WantsClearStacks Wanted = abi.LullWantsClearStacks
 )
 
 // WantsOwner makes the sender of a message with a tag pass StepFunction, with the message's ID, so that it can be copied.

@@ -8,10 +8,10 @@ var raftPlan = plan{
 	added:     []string{"message.go", "proposals.go", "raft.go"},
 	hooks: []hook{
 		{in: "logFuture", at: lastField, code: messageField},
-		{in: "deferError", at: lastField, code: "lullCall lullSent"},
+		{in: "deferError", at: lastField, code: "lullCall lullSent; lullProposer uint64"},
 		{in: "Raft.ApplyLog", at: after("init"), code: "logFuture.lullPropose()"},
 		{in: "Raft.dispatchLogs", at: afterEach("applyLog.log.AppendedAt = now"), code: "applyLog.lullAppend()"},
-		{in: "deferError.Error", at: entry, code: "if $recv.lullCall.ID != 0 { defer $recv.lullCall.Await().End() }"},
+		{in: "deferError.Error", at: entry, code: "if $recv.lullIsOwn() { defer $recv.lullCall.Await().End() }"},
 		{in: "Raft.runFSM", at: insteadOf("r.fsm.Apply"), code: "lullMachine{r.fsm}.apply"},
 		{in: "Raft.runFSM", at: insteadOf("batchingFSM.ApplyBatch"), code: "lullBatches{batchingFSM}.apply"},
 	},

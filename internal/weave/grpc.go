@@ -38,11 +38,11 @@ func grpcTransportPlan(files fileSet) plan {
 	const decoder = "$recv.framer.fr.ReadMetaHeaders"
 	return plan{
 		transport: "gRPC",
-		added:     []string{"client.go", "server.go", "grpc_transport.go"},
+		added:     []string{"client.go", "server.go", "headers.go", "grpc_transport.go"},
 		hooks: append(holds, []hook{
 			{in: "http2Client.createHeaderFields", at: before("make"), code: "hfLen++"},
 			{in: client, at: lastField, code: "lullText lullText"},
-			{in: "http2Client.NewStream", at: after("newStream"), code: "headerFields = lullAddToken(headerFields, &$lhs.lullText)"},
+			{in: "http2Client.NewStream", at: after("newStream"), code: "headerFields = $recv.lullAddToken(headerFields, &$lhs.lullText)"},
 			{in: "*", at: entry.beside("http2Client"), code: shelter}, // the function that connects
 			{in: "NewServerTransport", at: entry, code: shelter},
 			{in: "http2Server.HandleStreams", at: entry, code: shelter + "; " + decoder + ".LullSetTokensAside()"},

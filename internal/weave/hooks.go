@@ -87,16 +87,17 @@ func (p plan) with(more ...hook) plan {
 const shelter = "lullShelter(); defer lullUnshelter()"
 
 var runtimePlan = plan{
-	added: []string{"runtime_calllog.go", "runtime_errors.go", "runtime_picks.go", "runtime_calls.go", "runtime_contexts.go", "runtime_cycles.go", "runtime_goroutines.go", "runtime_messages.go", "runtime_panics.go", "runtime_requests.go", "runtime_topics.go"},
+	added: []string{"runtime_calllog.go", "runtime_errors.go", "runtime_picks.go", "runtime_calls.go", "runtime_contexts.go", "runtime_cycles.go", "runtime_goroutines.go", "runtime_messages.go", "runtime_panics.go", "runtime_requests.go", "runtime_stacks.go", "runtime_topics.go"},
 	hooks: []hook{
 		{in: "g", at: afterField("goid"), code: "lull LullG"}, // these two are in lines of the cache that are hot anyway
 		{in: "g", at: afterField("bubble"), code: "lullCarried *LullCall"},
 		{in: "_panic", at: lastField, code: "lull lullPanic"},
 		{in: "allgadd", at: entry, code: "$0.lull.Record = lullNewRecord()"},
 		{in: "allgadd", at: before("append"), code: "$0.lull.Record.Index = uint32(len(allgs))"},
-		{in: "newproc1", at: before("gostartcallfn"), code: "lullStart(newg, $1)"},
+		{in: "newproc1", at: before("gostartcallfn"), code: "lullClearNewStack(newg.stack); lullStart(newg, $1)"},
 		{in: "*", at: afterEach("p.recovered = true"), code: "lullRecovered(p.arg)"},
 		{in: "cgocall", at: entry, code: "if $0 != _cgo_notify_runtime_init_done { lullMayFetch() }"},
+		{in: "copystack", at: after("stackalloc"), code: "lullClearNewStack($lhs)"},
 		{in: "gdestroy", at: before("dropg"), code: "lullExit($0)"},
 		{in: "sync_runtime_SemacquireWaitGroup", at: before("semacquire1"), code: "getg().lull.Record.Joins++"},
 		{in: "sync_runtime_SemacquireWaitGroup", at: after("semacquire1"), code: "getg().lull.Record.Joins++"},

@@ -15,7 +15,7 @@ const storing = "defer lullSetStoring(lullSetStoring(true))"
 
 var natsPlan = plan{
 	transport: "NATS",
-	added:     []string{"message.go", "broker.go", "nats.go", "nats_receive.go", "nats_streams.go"},
+	added:     []string{"message.go", "broker.go", "sum.go", "nats.go", "nats_receive.go", "nats_streams.go"},
 	hooks: []hook{
 		{in: "Msg", at: lastField, code: messageField + "; lullCut int"},
 		{in: "Conn", at: lastField, code: "lull lullStreams"},
@@ -54,7 +54,7 @@ var jetStreamPlan = plan{
 
 var franzPlan = plan{
 	transport: "Kafka with franz-go",
-	added:     []string{"message.go", "broker.go", "kafka.go", "franz.go"},
+	added:     []string{"message.go", "broker.go", "sum.go", "kafka.go", "franz.go"},
 	hooks: []hook{
 		{in: "Record", at: lastField, code: messageField},
 		{in: "sink", at: lastField, code: questionsField},
@@ -69,7 +69,7 @@ var franzPlan = plan{
 
 var kafkaGoPlan = plan{
 	transport: "Kafka with kafka-go",
-	added:     []string{"message.go", "broker.go", "kafka.go", "kafkago.go"},
+	added:     []string{"message.go", "broker.go", "sum.go", "kafka.go", "kafkago.go"},
 	hooks: []hook{
 		{in: "Writer", at: lastField, code: questionsField},
 		{in: "writeBatch", at: lastField, code: "lull lullFollowed; lullTopic string"},
@@ -86,7 +86,7 @@ var kafkaGoPlan = plan{
 
 var saramaPlan = plan{
 	transport: "Kafka with sarama",
-	added:     []string{"message.go", "broker.go", "kafka.go", "sarama.go"},
+	added:     []string{"message.go", "broker.go", "sum.go", "kafka.go", "sarama.go"},
 	hooks: []hook{
 		{in: "ProducerMessage", at: lastField, code: "lullOffer *lullSent; lull *lullSending"},
 		{in: "asyncProducer", at: lastField, code: questionsField},

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/token"
 )
@@ -96,14 +97,16 @@ func (r trafficRig) difference(t *testing.T, library, tag string) error {
 
 func TestAProgramSendsStoresAndSeesWhatItWouldWithoutHooks(t *testing.T) {
 	r := buildTrafficRig(t)
-	for _, library := range []string{"nats", "streams", "pull", "franz", "kafkago", "sarama", "fields", "grpc", "contexts"} {
+	for _, library := range []string{"nats", "streams", "pull", "franz", "kafkago", "sarama", "fields", "grpc", "h2", "fasthttp", "contexts"} {
 		for _, tag := range []string{"", "ada"} {
-			if library == "pull" && tag != "" {
-				continue // see journal/bugs/followed-token-meets-unknown-limit.md
-			}
 			t.Run(library+"/tag="+tag, func(t *testing.T) {
 				t.Parallel()
-				must.Succeed(t, r.difference(t, library, tag))
+				err := r.difference(t, library, tag)
+				if library == "pull" && tag != "" {
+					knownbug.Expect(t, "followed-token-meets-unknown-limit", err)
+					return
+				}
+				must.Succeed(t, err)
 			})
 		}
 	}

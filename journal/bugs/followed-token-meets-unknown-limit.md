@@ -1,8 +1,9 @@
-# The token of a followed message can meet a limit that its sender cannot ask for
+# A token can meet a limit that its sender cannot ask for
 
 - **Found by** the test that compares builds, once it tagged its request.
-- **How it shows.** A tagged request stores a message that is within 48 bytes of a later pull's `max_bytes`. That pull never gets the message, nor those behind it.
+- **How it shows.** A tagged request stores a message that is within 56 bytes of a later pull's `max_bytes`. That pull never gets the message, nor those behind it.
   The same bytes count in a subscriber without hooks, in a stream beyond an import, a leaf node, a subject mapping or a bridge, in a Kafka mirror, in an account's storage, and under a limit that is set later.
+  Any call's token likewise counts towards the limit on headers of an HTTP/1.1 server without hooks, which announces none.
 - **Cause.** The token has to be in the stored message for the consumer to know its tag. The sender asks its own broker for limits, and none of these is known there.
 - **Tried.** Only followed requests' messages have a token, and only [where the broker has room](../links.md#harmless-tokens). That ended the harm to all other requests.
   Raising a pull's limit would deliver messages that the program had ruled out. Carrying tokens outside the broker would end the bug, and is not built.

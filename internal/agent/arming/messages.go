@@ -27,6 +27,9 @@ func settingsOf(orders *hostapi.Orders) *hookSettings {
 		if intent.Location == api.AtError {
 			wanted |= token.WantsErrors
 		}
+		if intent.Selects() {
+			wanted |= token.WantsClearStacks
+		}
 		if trace := intent.Selector().Trace; !trace.IsZero() {
 			traces = append(traces, trace)
 		}

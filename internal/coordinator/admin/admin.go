@@ -25,6 +25,7 @@ import (
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/ticket"
+	"lull.example/lull/internal/token"
 )
 
 // A Service invites and revokes.
@@ -91,17 +92,25 @@ func (c *Service) Forget(ctx context.Context, request api.NameRequest) (api.None
 // invitedUsers has each user's name, under its lower case.
 var invitedUsers = store.Table[string]("users")
 
-// noteUser refuses a name that only capitals tell from another's, since one revocation ends both.
+// noteUser refuses a name that only capitals tell from another's, since one revocation ends both. It also refuses one that has another's tag.
 func (c *Service) noteUser(user api.User) (refusal error) {
 	if user.Role == api.RoleHost || user.Role == api.RoleCoordinator {
 		return nil
 	}
 	err := c.DB.Update(func(tx *store.Tx) {
-		if known, found := invitedUsers.Get(tx, strings.ToLower(user.Name)); !found {
-			invitedUsers.Put(tx, strings.ToLower(user.Name), user.Name)
-		} else if known != user.Name {
-			refusal = rpc.Errorf(rpc.Conflict, "there is already a user %q; invite them by that name, or choose another", known)
+		if known, found := invitedUsers.Get(tx, strings.ToLower(user.Name)); found {
+			if known != user.Name {
+				refusal = rpc.Errorf(rpc.Conflict, "there is already a user %q; invite them by that name, or choose another", known)
+			}
+			return
 		}
+		for _, known := range invitedUsers.From(tx, "") {
+			if token.TagOf(known) == token.TagOf(user.Name) {
+				refusal = rpc.Errorf(rpc.Conflict, "--mine could not tell %q from the user %q, since their tags have the same hash; choose another name", user.Name, known)
+				return
+			}
+		}
+		invitedUsers.Put(tx, strings.ToLower(user.Name), user.Name)
 	})
 	return cmp.Or(err, refusal)
 }

@@ -73,6 +73,8 @@ type Options struct {
 	FirstString *string
 	// Traced, if it is set, gets the chain as soon as that is known, and again after each new start.
 	Traced func(token.Chain)
+
+	isDoubted bool // the process has found that the handler may be doing another request's job
 }
 
 // ErrMoved says that a goroutine did not stay where it was for as long as the copy took.
@@ -193,6 +195,7 @@ func (p *Process) Hit(hit trap.Hit, options Options) (*image.Image, error) {
 	if err != nil {
 		return nil, err
 	}
+	options.isDoubted = hit.Marks&trap.Doubted != 0
 	place := thread.Registers.PC - p.bias
 	_, isKnown := p.learnt.places.Load(place)
 	if local.Traps.ExtendBy(hit, parkFor(options.Size, !isKnown)) {
@@ -255,7 +258,7 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options, 
 		*options.FirstString = strings.TrimSpace(strings.ToValidUTF8(string(c.data.view(addr, min(size, longest))), "\ufffd"))
 	}
 	trace := func() error {
-		if err := c.trace(m, g, first); err != nil || pages == nil {
+		if err := c.trace(m, g, first, options.isDoubted); err != nil || pages == nil {
 			return err
 		}
 		return c.checkRequestsAreCopied(m)
@@ -302,7 +305,7 @@ func (c *copying) addServed(system goroutine) goroutine {
 }
 
 // trace finds which request a goroutine at a breakpoint works for.
-func (c *copying) trace(m *image.Image, g goroutine, s *stack) (err error) {
+func (c *copying) trace(m *image.Image, g goroutine, s *stack, isDoubted bool) (err error) {
 	const mainGoroutine = 1
 	if c.records == nil {
 		if m.Chain.Origin = token.Untraced; g.id == mainGoroutine {
@@ -316,6 +319,9 @@ func (c *copying) trace(m *image.Image, g goroutine, s *stack) (err error) {
 	// What the goroutine's record says, and each context on its stack. Any of those may be left over from earlier work.
 	recorded := m.Chain
 	live, dead := c.contexts(s)
+	if isDoubted {
+		dead = append(dead, c.jobContexts(s)...)
+	}
 	for i, context := range slices.Concat(live, dead) {
 		if request := c.records.RequestIn(context); request == 0 || request == recorded.Inbound && !recorded.Unproven {
 			continue

@@ -26,21 +26,25 @@ func mayBeDisputed(exe *elf.File, woven token.Binary) *cond.Expr {
 	registers := cond.Const(uint64(len(goruntime.ArgumentRegisters)))
 	stackBytes := cond.Sub(wordAt(cond.Reg(cond.G), goruntime.GStackHi), cond.Reg(cond.SP))
 	pairs := cond.Offset(cond.Add(registers, cond.Quo(stackBytes, cond.Const(wordBytes), false)), -1)
-	isAnothers := func(request *cond.Expr) *cond.Expr {
-		handler := wordAt(request, int64(unsafe.Offsetof(abi.LullInbound{}.Handler)))
-		isServed := cond.And(cond.Equal(servedBy(woven, handler), request), isHandler(woven, handler))
-		isOwn := cond.Equal(request, servedBy(woven, cond.Reg(cond.G)))
-		return cond.And(request, cond.And(cond.Not(isOwn), isServed))
-	}
 	found := cond.Find(pairs, func(i *cond.Expr) *cond.Expr {
 		return cond.Let(threadWord(i), func(table *cond.Expr) *cond.Expr {
 			return cond.And(mayBeAddress(table), cond.Let(cond.Let(cond.Offset(i, 1), threadWord), func(data *cond.Expr) *cond.Expr {
-				disputes := cond.And(mayBeContexts(exe, table), cond.Let(requestIn(data), isAnothers))
+				disputes := cond.And(mayBeContexts(exe, table), isAnothers(woven, data))
 				return cond.And(mayBeAddress(data), cond.Try(disputes, cond.Const(0))) // what cannot be read is no request's context
 			}))
 		})
 	})
 	return cond.Try(found, cond.Const(1))
+}
+
+// isAnothers tests whether a context is that of another request which is still being served.
+func isAnothers(woven token.Binary, context *cond.Expr) *cond.Expr {
+	return cond.Let(nearRequestIn(context), func(request *cond.Expr) *cond.Expr {
+		handler := wordAt(request, int64(unsafe.Offsetof(abi.LullInbound{}.Handler)))
+		isServed := cond.And(cond.Equal(servedBy(woven, handler), request), isHandler(woven, handler))
+		isOwn := cond.Equal(request, servedBy(woven, cond.Reg(cond.G)))
+		return cond.And(request, cond.And(cond.Not(isOwn), isServed))
+	})
 }
 
 func wordAt(addr *cond.Expr, offset int64) *cond.Expr {
@@ -83,14 +87,33 @@ func mayBeContexts(exe *elf.File, table *cond.Expr) *cond.Expr {
 
 // requestIn is token.RequestIn, with the condition's steps as its limit. Once they are spent, the whole search fails.
 func requestIn(context *cond.Expr) *cond.Expr {
-	isCarrier := func(context *cond.Expr) *cond.Expr {
-		return cond.Equal(cond.BitXor(wordAt(context, 2*wordBytes), wordAt(context, 3*wordBytes)), cond.Const(abi.LullSeal))
-	}
-	last := cond.Follow(context, func(context *cond.Expr) *cond.Expr {
-		hasParent := cond.And(wordAt(context, 0), cond.Not(isCarrier(context)))
-		return cond.If(hasParent, wordAt(context, wordBytes), cond.Const(0))
+	return cond.Let(cond.Follow(context, parentOf), carriedBy)
+}
+
+// nearRequestIn stops at the depth at which a copy's search does. What only looks like a context may
+// lead round in a circle. The walk counts its depth above the bits of the address.
+func nearRequestIn(context *cond.Expr) *cond.Expr {
+	const level = 1 << goruntime.AddressBits
+	addressIn := func(word *cond.Expr) *cond.Expr { return cond.BitAnd(word, cond.Const(level-1)) }
+	last := cond.Follow(context, func(counted *cond.Expr) *cond.Expr {
+		return cond.Let(cond.Let(addressIn(counted), parentOf), func(parent *cond.Expr) *cond.Expr {
+			mayGoOn := cond.Less(counted, cond.Const((abi.LullMaxContextDepth-1)*level), false)
+			deeper := cond.Offset(cond.Sub(counted, addressIn(counted)), level)
+			return cond.If(cond.And(parent, mayGoOn), cond.Add(deeper, addressIn(parent)), cond.Const(0))
+		})
 	})
-	return cond.Let(last, func(last *cond.Expr) *cond.Expr {
-		return cond.If(cond.And(wordAt(last, 0), isCarrier(last)), wordAt(last, 3*wordBytes), cond.Const(0))
-	})
+	return cond.Let(addressIn(last), carriedBy)
+}
+
+// parentOf is zero for a root, and for the context that carries a request.
+func parentOf(context *cond.Expr) *cond.Expr {
+	return cond.If(cond.And(wordAt(context, 0), cond.Not(isCarrier(context))), wordAt(context, wordBytes), cond.Const(0))
+}
+
+func carriedBy(context *cond.Expr) *cond.Expr {
+	return cond.If(cond.And(wordAt(context, 0), isCarrier(context)), wordAt(context, 3*wordBytes), cond.Const(0))
+}
+
+func isCarrier(context *cond.Expr) *cond.Expr {
+	return cond.Equal(cond.BitXor(wordAt(context, 2*wordBytes), wordAt(context, 3*wordBytes)), cond.Const(abi.LullSeal))
 }

@@ -20,6 +20,8 @@ type filter struct {
 	marks       Marks
 	runsHandler *cond.Expr
 	isWanted    func(request *cond.Expr) *cond.Expr
+	// isAnothers tests the data word of a context.
+	isAnothers func(context *cond.Expr) *cond.Expr
 	// verdicts are forms of the value of a pass that is a hit. The later ones are smaller, and prove less.
 	verdicts []*cond.Expr
 }
@@ -62,6 +64,7 @@ func (b Breakpoint) filter(exe io.ReaderAt) (f filter, _ error) {
 		}
 		return test
 	}
+	f.isAnothers = func(context *cond.Expr) *cond.Expr { return isAnothers(woven, context) }
 	searched := cond.If(mayBeDisputed(program, woven), marked(marks|Doubted), marked(marks|InHandler))
 	for _, inHandler := range []*cond.Expr{searched, marked(marks | Doubted)} {
 		f.verdicts = append(f.verdicts, cond.If(runsHandler(woven), inHandler, marked(marks)))
@@ -75,7 +78,10 @@ func (p *Process) compile(f filter, place Place, bias uint64) (code []byte, err 
 	if f.isOwn != nil && place.Context != nil {
 		contexts = []*cond.Expr{place.Context, nil}
 	}
-	for _, verdict := range f.verdicts {
+	for i, verdict := range f.verdicts {
+		if i == 0 && f.isOwn != nil && place.JobContext != nil {
+			verdict = cond.If(cond.Try(f.isAnothers(place.JobContext), cond.Const(0)), marked(f.marks|Doubted), verdict)
+		}
 		for _, context := range contexts {
 			code, err = cond.Compile(f.around(place, context, verdict), bias, p.pluginBiases()...)
 			if !errors.Is(err, cond.ErrTooComplex) {

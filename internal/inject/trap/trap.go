@@ -145,6 +145,8 @@ type Place struct {
 	Condition *cond.Expr
 	// Context, if not nil, is the data word of a context.Context here. It may fail. By it, an Owner's work is found in a pool's worker.
 	Context *cond.Expr `json:",omitempty"`
+	// JobContext, if not nil, is the same for a context that an argument holds. If that is another request's, a handler's pass is Doubted.
+	JobContext *cond.Expr `json:",omitempty"`
 	// MayBeFreed, if not nil, is true when the Condition may have read freed memory. A hit is then Unsure, and a miss is counted as cond.MayBeFreed.
 	MayBeFreed *cond.Expr `json:",omitempty"`
 	// Optional places are left out if they are refused.

@@ -58,6 +58,22 @@ func (s *scope) contextCode() *cond.Expr {
 	return nil
 }
 
+// jobContextCode is contextCode for a field of the struct that one of the frame's arguments points to.
+func (s *scope) jobContextCode() *cond.Expr {
+	isArgument := func(b *binding) bool { return b.Type != nil && b.Argument && !b.Captured && !b.Escaped }
+	for _, b := range slices.Backward(s.frames[0].bindings(isArgument)) {
+		_, isPointer := godwarf.ResolveTypedef(b.Type).(*godwarf.PtrType)
+		field := fieldOfType(b.Type, contextType)
+		if !isPointer || field == nil || !b.Found() {
+			continue
+		}
+		if job, err := b.code(0, wordSize); err == nil {
+			return cond.Load(cond.Offset(job, field.ByteOffset+wordSize), wordSize)
+		}
+	}
+	return nil
+}
+
 // mayProve reports whether a variable is looked into for contexts.
 func mayProve(b *binding, ofHandler bool) bool {
 	return isContext(b) || b.Type != nil && b.Argument && !b.Captured && (nameOfType(b.Type) == requestType ||
@@ -74,12 +90,20 @@ func isInterfaceType(typ godwarf.Type) bool {
 }
 
 // hasField reports whether a struct, or the one that a pointer leads to, has a field of a type.
-func hasField(typ godwarf.Type, fieldType string) bool {
+func hasField(typ godwarf.Type, fieldType string) bool { return fieldOfType(typ, fieldType) != nil }
+
+// fieldOfType returns the first such field, or nil.
+func fieldOfType(typ godwarf.Type, fieldType string) *godwarf.StructField {
 	if pointer, ok := godwarf.ResolveTypedef(typ).(*godwarf.PtrType); ok {
 		typ = pointer.Type
 	}
 	owner, ok := godwarf.ResolveTypedef(typ).(*godwarf.StructType)
-	return ok && slices.ContainsFunc(owner.Field, func(f *godwarf.StructField) bool { return nameOfType(f.Type) == fieldType })
+	for i := 0; ok && i < len(owner.Field); i++ {
+		if nameOfType(owner.Field[i].Type) == fieldType {
+			return owner.Field[i]
+		}
+	}
+	return nil
 }
 
 const maxHolders = 64

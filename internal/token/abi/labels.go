@@ -31,14 +31,14 @@ func (l *LullLabels) Read(field, value string) {
 	}
 }
 
-// Tag returns the owner's tag, or inherited if no header names one.
+// Tag returns the owner's tag. One that came in a token wins over baggage and cookies, which services pass on unread.
 func (l *LullLabels) Tag(inherited uint32) uint32 {
-	for _, tag := range [...]uint32{l.own, l.baggage, l.cookie} {
+	for _, tag := range [...]uint32{l.own, inherited, l.baggage, l.cookie} {
 		if tag != 0 {
 			return tag
 		}
 	}
-	return inherited
+	return 0
 }
 
 // LullTraceIn returns the trace id of a W3C traceparent, or zero if that is not valid.

@@ -199,8 +199,6 @@ type LullSample struct {
 type LullAnswer struct {
 	// For is that request's ID.
 	For uint64
-	// Request is the server's own value for it.
-	Request any
 	// Complaint is the text of the error with which its handler is about to answer.
 	Complaint string
 	Failed    bool

@@ -18,7 +18,7 @@ var layouts = map[int]string{
 	7:  "716a5099dddad206",
 	8:  "ffe3f31d6ca0c1c0",
 	9:  "897c88c0ce35bc4d",
-	10: "8ecd657c9ad9f6de",
+	10: "b1dae05497a7ccfd",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {

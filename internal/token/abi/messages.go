@@ -5,13 +5,14 @@ package abi
 
 // Bits of LullCore.Wanted.
 const (
-	LullWantsAll    = 1 << iota // some breakpoint shows the callers of any request
-	LullWantsTraced             // some breakpoint picks a trace id
-	LullWantsErrors             // some breakpoint is at "error"
+	LullWantsAll         = 1 << iota // some breakpoint shows the callers of any request
+	LullWantsTraced                  // some breakpoint picks a trace id
+	LullWantsErrors                  // some breakpoint is at "error"
+	LullWantsClearStacks             // some breakpoint is for only some requests
 )
 
 // LullWantsOwner is the bit that says that some breakpoint picks a tag, or has a selector of that number. They share the bits.
-func LullWantsOwner(tag uint32) uint64 { return 1 << (3 + tag%61) }
+func LullWantsOwner(tag uint32) uint64 { return 1 << (4 + tag%60) }
 
 const (
 	// LullMessageBit is set in the ID of a message, and in no call's. The index of the

@@ -56,7 +56,7 @@ const (
 	lullWireFlags = LullFromRoot | lullPicksInTag | lullPicksAbove | lullPicksMore
 )
 
-// Pack puts picks in a token that is about to be sent, and whose tag has yet to be masked. A short token has no Above.
+// Pack puts picks in a token that is about to be sent, and whose tag has yet to be masked. A short token has only the first word of Above.
 func (t *LullToken) Pack(picks *LullPicks, key LullTagKey, isShort bool) {
 	rest := picks.Numbers[:]
 	take := func(count int) (word uint64) {
@@ -65,12 +65,19 @@ func (t *LullToken) Pack(picks *LullPicks, key LullTagKey, isShort bool) {
 		}
 		return word
 	}
+	if isShort {
+		t.Above = LullLink{}
+	}
 	hasKey := key != LullTagKey{}
 	if hasKey && t.Tag == 0 {
 		t.Tag, t.Followed = uint32(take(2)), t.Followed|lullPicksInTag
 	}
-	if hasKey && rest[0] != 0 && !isShort {
-		t.Above, t.Followed = key.maskLink(LullLink{take(3), take(3)}, t.Caller), t.Followed|lullPicksAbove
+	if hasKey && rest[0] != 0 {
+		if t.Followed |= lullPicksAbove; isShort {
+			t.Above = LullLink{Incarnation: key.maskLink(LullLink{Incarnation: take(3)}, t.Caller).Incarnation}
+		} else {
+			t.Above = key.maskLink(LullLink{take(3), take(3)}, t.Caller)
+		}
 	}
 	if picks.More || len(rest) > 0 && rest[0] != 0 {
 		t.Followed |= lullPicksMore
@@ -91,7 +98,9 @@ func (t *LullToken) Unpack(key LullTagKey) (picks LullPicks) {
 	if t.Followed&lullPicksAbove != 0 {
 		words := key.maskLink(t.Above, t.Caller)
 		give(words.Incarnation)
-		give(words.Call)
+		if t.Above.Call != 0 {
+			give(words.Call)
+		}
 		t.Above = LullLink{}
 	}
 	picks.More, t.Followed = t.Followed&lullPicksMore != 0, 0

@@ -20,7 +20,7 @@ func TestPicksSurviveTheWireOrSayThatSomeDidNot(t *testing.T) {
 		sent, text, got := before, new([LullTextLen]byte), new(LullToken)
 		sent.Pack(&picks, key, isShort)
 		sent.Encode(text)
-		room := map[[2]bool]int{{false, false}: 7, {true, false}: 6, {false, true}: 2}[[2]bool{before.Tag != 0, isShort}]
+		room := map[[2]bool]int{{false, false}: 7, {true, false}: 6, {false, true}: 5, {true, true}: 3}[[2]bool{before.Tag != 0, isShort}]
 		isRead := isShort && got.DecodeShort(string(text[:LullShortLen])) || got.Decode(string(text[:]))
 		clear(picks.Numbers[room:])
 		picks.More = count > room

@@ -8,8 +8,8 @@ const (
 	LullTagHeader = "Lull-Tag"
 	LullTagField  = "lull-tag"
 
-	// LullTextLen is the length of a call's token. A message's is LullShortLen of those characters, and has no Above.
-	LullTextLen, LullShortLen = 40, 24
+	// LullTextLen is the length of a call's token. A message's is LullShortLen of those characters, with room for picks and none for Above.
+	LullTextLen, LullShortLen = 40, 32
 
 	LullIncarnationBits = 48
 	LullRecordBits      = 24
@@ -73,7 +73,8 @@ func (t *LullToken) decode(text string) bool {
 		}
 		words[i] = word
 	}
-	if words[0]>>40&^lullWireFlags != lullWireVersion || words[1] == 0 || words[2] == 0 || (words[3] == 0) != (words[4] == 0) {
+	usesFourth := words[4] != 0 || len(text) == LullShortLen && words[0]>>40&lullPicksAbove != 0
+	if words[0]>>40&^lullWireFlags != lullWireVersion || words[1] == 0 || words[2] == 0 || (words[3] != 0) != usesFourth {
 		return false
 	}
 	// Field by field, since copying a value that was just put together stalls the processor.

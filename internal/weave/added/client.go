@@ -21,7 +21,7 @@ func lullNamedBy(ctx context.Context) *runtime.LullInbound {
 	}
 	in, _ := ctx.Value(runtime.LullKey{}).(*runtime.LullInbound)
 	if in == nil {
-		in = runtime.LullHeldBy(&ctx)
+		in = runtime.LullHeldBy(ctx)
 	}
 	return in
 }

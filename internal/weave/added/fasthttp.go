@@ -36,10 +36,42 @@ func (h lullHandler) serve(ctx *RequestCtx) {
 	runtime.LullKeepRequest(&ctx.Request)
 	runtime.LullStepIn()
 	h(ctx)
-	runtime.LullAnswerHTTP(ctx.Response.StatusCode(), b2s(ctx.Response.bodyBytes()))
+	sent := &ctx.Response
+	if ctx.timeoutResponse != nil { // the late handler may still be writing the other
+		sent = ctx.timeoutResponse
+	}
+	runtime.LullAnswerHTTP(sent.StatusCode(), b2s(sent.bodyBytes()))
 }
 
-func lullAnswer(code int, text string) { runtime.LullAnswerHTTP(code, text) }
+// act runs a handler on the goroutine that TimeoutHandler has started for it.
+func (h lullHandler) act(ctx *RequestCtx) {
+	if in := ctx.lullRequest(); in != nil && runtime.LullMayAct() {
+		defer runtime.LullActed(runtime.LullAct(in))
+	}
+	h(ctx)
+}
+
+// A lullCaller has the request of a goroutine that starts another to make its call.
+type lullCaller struct{ in *lullInbound }
+
+func lullThisCaller() lullCaller { return lullCaller{runtime.LullHandled()} }
+
+// acquireRequest is the first thing that the new goroutine does. It acts for the request until it ends.
+func (c lullCaller) acquireRequest() *Request {
+	if c.in != nil {
+		runtime.LullAct(c.in)
+	}
+	return AcquireRequest()
+}
+
+// lullAnswer leaves an error on any other goroutine to serve, since a timeout may replace it.
+func lullAnswer(code int, text string) {
+	if runtime.LullIsHandler() {
+		runtime.LullAnswerHTTP(code, text)
+	} else {
+		runtime.LullComplain(code, text)
+	}
+}
 
 // lullPick reads the header as it came, since visiting its fields would parse the cookies and so change it.
 func lullPick(in *lullInbound, h *RequestHeader) *lullInbound {
@@ -92,11 +124,13 @@ func lullReadHeader(h *RequestHeader) *lullInbound {
 			}
 			if in.Token.Forwarded = !bytes.Contains(h.rawHeaders, []byte(lullPrefix)); !in.Token.Forwarded {
 				own = i
+				h.lullCutRawToken()
 			}
 		case field == runtime.LullStateField && own < 0 && bytes.Contains(h.rawHeaders, []byte(lullStatePrefix)):
 			if !runtime.LullRead(&in.Token, runtime.LullStateToken(b2s(line.value))) {
 				break
 			}
+			h.lullCutRawToken()
 			if _, others, found := bytes.Cut(line.value, []byte(",")); found {
 				line.value = append(line.value[:0], others...)
 			} else {
@@ -153,7 +187,11 @@ func lullSend(req *Request, server string) (outer runtime.LullCall) {
 	outer = runtime.LullBegin(nil)
 	if req != nil && runtime.LullActive() {
 		req.Header.lullCalls = true
-		(&lullCall{runtime.LullCurrent()}).describe(lullLabelled(&req.Header), server)
+		header, query := lullLabelled(&req.Header), ""
+		if header != nil {
+			query = b2s(req.URI().RequestURI())
+		}
+		(&lullCall{runtime.LullCurrent()}).describe(header, server, query)
 	}
 	return outer
 }

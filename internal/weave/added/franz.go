@@ -116,7 +116,7 @@ func (b lullBatch) withTokens() *recBatch {
 	for _, pr := range b.records {
 		r := &Record{Key: pr.Key, Value: pr.Value, Headers: pr.Headers, Timestamp: pr.Timestamp}
 		if followed, ok := pr.ctx.(*lullFollowed); ok {
-			r.Headers = append(r.Headers[:len(r.Headers):len(r.Headers)], RecordHeader{Key: sync.LullField, Value: followed.sending.Text()})
+			r.Headers = append(r.Headers[:len(r.Headers):len(r.Headers)], RecordHeader{Key: sync.LullField, Value: lullTokenFor(followed.sending, b.owner.topic, r.Value)})
 		}
 		marked.appendRecord(promisedRec{Record: r}, marked.calculateRecordNumbers(r))
 	}
@@ -124,10 +124,10 @@ func (b lullBatch) withTokens() *recBatch {
 }
 
 func (r *Record) lullReceive() {
-	var receipt sync.LullReceipt
+	receipt := lullReceipt{topic: r.Topic, value: r.Value}
 	kept := r.Headers[:0]
 	for _, h := range r.Headers {
-		if !receipt.Read(h.Key, h.Value) {
+		if !receipt.read(h.Key, h.Value) {
 			kept = append(kept, h)
 		}
 	}

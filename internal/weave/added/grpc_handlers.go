@@ -65,7 +65,7 @@ func lullKeepRequest(request interface{}) { runtime.LullKeepRequest(request) }
 
 // lullKeeping takes the function that decodes a unary call's request.
 func lullKeeping(decode func(interface{}) error) func(interface{}) error {
-	if !runtime.LullAwaitsErrors() {
+	if !runtime.LullActive() {
 		return decode
 	}
 	return func(request interface{}) error {

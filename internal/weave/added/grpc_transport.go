@@ -15,16 +15,21 @@ type (
 	lullInbound = runtime.LullInbound
 )
 
-// lullAddToken puts this call's token in place of any that the metadata forwards.
-func lullAddToken(fields []hpack.HeaderField, text *lullText) []hpack.HeaderField {
+// lullAddToken puts this call's token in place of any that the metadata forwards. It adds none that would break
+// a signature, or pass the limit which the server has announced.
+func (t *http2Client) lullAddToken(fields []hpack.HeaderField, text *lullText) []hpack.HeaderField {
 	call := runtime.LullCurrent()
 	if call.ID == 0 {
 		return fields
 	}
 	var parent, server string
 	var state []string
+	size, hasToken := uint32(0), false
 	for i := range fields {
-		switch f := &fields[i]; f.Name {
+		f := &fields[i]
+		switch size += f.Size(); f.Name {
+		case runtime.LullField:
+			hasToken = hasToken || lullIsToken(f.Value)
 		case ":authority":
 			server = f.Value
 		case runtime.LullTraceField:
@@ -34,8 +39,11 @@ func lullAddToken(fields []hpack.HeaderField, text *lullText) []hpack.HeaderFiel
 		}
 	}
 	runtime.LullDescribe(parent, server)
+	if !t.lullHasRoom(size) || hasToken && lullSigns(lullHeaderOf(fields), runtime.LullField) {
+		return fields
+	}
 	name, value, others, inState := runtime.LullField, runtime.LullText(&call, text), "", false
-	if runtime.LullCurrent().Span != 0 {
+	if runtime.LullCurrent().Span != 0 && (state == nil || !lullSigns(lullHeaderOf(fields), runtime.LullStateField)) {
 		others, inState = runtime.LullOtherMembers(state)
 	}
 	if inState {
@@ -50,6 +58,21 @@ func lullAddToken(fields []hpack.HeaderField, text *lullText) []hpack.HeaderFiel
 	last := &fields[len(fields)-1]
 	last.Name, last.Value, last.Sensitive = name, value, true
 	return fields
+}
+
+func lullHeaderOf(fields []hpack.HeaderField) map[string][]string {
+	header := map[string][]string{}
+	for _, f := range fields {
+		header[f.Name] = append(header[f.Name], f.Value)
+	}
+	return header
+}
+
+func (t *http2Client) lullHasRoom(size uint32) bool {
+	largest := hpack.HeaderField{Name: runtime.LullStateField}.Size() + uint32(runtime.LullMemberLen)
+	t.controlBuf.mu.Lock()
+	defer t.controlBuf.mu.Unlock()
+	return t.maxSendHeaderListSize == nil || size+largest <= *t.maxSendHeaderListSize
 }
 
 // lullReadToken returns a stream's request. The decoder has taken out the peer's own

@@ -54,7 +54,7 @@ func lullSigns(header map[string][]string, field string) bool {
 }
 
 // describe is for a call that has just begun.
-func (c *lullCall) describe(header map[string][]string, server string) {
+func (c *lullCall) describe(header map[string][]string, server, query string) {
 	if c.call.ID == 0 {
 		return
 	}
@@ -63,7 +63,7 @@ func (c *lullCall) describe(header map[string][]string, server string) {
 		parents = header[runtime.LullTraceField]
 	}
 	parent := ""
-	if len(parents) == 1 {
+	if len(parents) == 1 && !strings.Contains(strings.ToLower(query), runtime.LullStateField) { // a presigned URL lists the headers that it covers
 		parent = parents[0]
 	}
 	if parent != "" || c.call.Step != 0 {

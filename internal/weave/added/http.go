@@ -94,6 +94,12 @@ func lullPick(in *runtime.LullInbound, req *Request) *runtime.LullInbound {
 	var picker runtime.LullPicker
 	if picker.Tests(in) {
 		picker.Header("host", req.Host)
+		for _, coding := range req.TransferEncoding { // net/http has taken these two out of the header
+			picker.Header("transfer-encoding", coding)
+		}
+		for name := range req.Trailer {
+			picker.Header("trailer", name)
+		}
 		for name, values := range req.Header {
 			for _, value := range values {
 				picker.Header(name, value)

@@ -15,20 +15,30 @@ type lullWriter struct {
 	call    *runtime.LullCall
 	others  string // members of the tracestate
 	inState bool
+	size    uint64 // of the fields so far
 }
+
+// lullFieldOverhead is what HTTP/2 counts for a field besides its name and value.
+const lullFieldOverhead = 32
 
 func (w *lullWriter) begin(c *lullCall, header map[string][]string) {
 	if w.call = &c.call; c.call.ID == 0 || lullHasToken(header) && lullSigns(header, runtime.LullField) {
 		w.call = nil
 	}
 	w.others, w.inState = lullState(&c.call, header)
+	w.size = 0
 }
 
 func (w *lullWriter) replaces(name, value string) bool {
-	return w.call != nil && (name == runtime.LullField && lullIsToken(value) || w.inState && name == runtime.LullStateField)
+	if w.call != nil && (name == runtime.LullField && lullIsToken(value) || w.inState && name == runtime.LullStateField) {
+		return true
+	}
+	w.size += uint64(len(name) + len(value) + lullFieldOverhead)
+	return false
 }
 
-func (w *lullWriter) end(encoder interface{ LullWriteToken(name, text string) }) {
+// end leaves the token out if that would pass the limit which the server has announced.
+func (w *lullWriter) end(encoder interface{ LullWriteToken(name, text string) }, limit uint64) {
 	if w.call == nil {
 		return
 	}
@@ -36,7 +46,11 @@ func (w *lullWriter) end(encoder interface{ LullWriteToken(name, text string) })
 	if w.inState {
 		name, text = runtime.LullStateField, runtime.LullStateKey+text+w.others
 	}
-	encoder.LullWriteToken(name, text)
+	if w.size+uint64(len(name)+len(text)+lullFieldOverhead) <= limit {
+		encoder.LullWriteToken(name, text)
+	} else if w.others != "" {
+		encoder.LullWriteToken(name, w.others[len(","):])
+	}
 	w.call = nil
 }
 

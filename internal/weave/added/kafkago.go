@@ -47,7 +47,7 @@ func (w *Writer) lullProduce(key topicPartition, batch *writeBatch) (*ProduceRes
 		sent = &writeBatch{msgs: append([]Message(nil), batch.msgs...)}
 		for i, sending := range batch.lull {
 			m := &sent.msgs[i]
-			m.Headers = append(m.Headers[:len(m.Headers):len(m.Headers)], Header{Key: sync.LullField, Value: sending.Text()})
+			m.Headers = append(m.Headers[:len(m.Headers):len(m.Headers)], Header{Key: sync.LullField, Value: lullTokenFor(sending, key.topic, m.Value)})
 		}
 	}
 	for _, sending := range batch.lull {
@@ -82,10 +82,10 @@ func (w *Writer) lullSettingsOf(topic string) lullSettings {
 }
 
 func (m *Message) lullReceive(topics *lullTopics) {
-	var receipt sync.LullReceipt
+	receipt := lullReceipt{topic: m.Topic, value: m.Value}
 	kept := m.Headers[:0]
 	for _, h := range m.Headers {
-		if !receipt.Read(h.Key, h.Value) {
+		if !receipt.read(h.Key, h.Value) {
 			kept = append(kept, h)
 		}
 	}

@@ -16,7 +16,6 @@ const (
 	lullNoHeader  = "NATS/1.0\r\n\r\n"
 	lullTailKey   = "lull-"
 	// In both places a token is followed by the letters of lullSum.
-	lullSumLen    = 4
 	lullHeaderLen = len(lullHeaderKey) + sync.LullShortLen + lullSumLen
 	lullTailLen   = len(lullTailKey) + sync.LullShortLen + lullSumLen
 	// These keep well within a server's limit on a line, and a stream's on headers.
@@ -121,23 +120,6 @@ func (nc *Conn) lullSystem() string {
 		return nc.info.Cluster
 	}
 	return nc.info.ID
-}
-
-// lullSum lets a receiver notice that a token has been passed on to another place, or with another body.
-func lullSum(place string, data []byte) string {
-	const letters, prime, longest = 26, 16777619, 4 << 10
-	sum := uint32(len(data))
-	for i := 0; i < len(place); i++ {
-		sum = (sum ^ uint32(place[i])) * prime
-	}
-	for i := 0; i < len(data) && i < longest; i++ {
-		sum = (sum ^ uint32(data[i])) * prime
-	}
-	var text [lullSumLen]byte
-	for i := range text {
-		text[i], sum = 'a'+byte(sum%letters), sum/letters
-	}
-	return string(text[:])
 }
 
 // lullTailOf returns what mark has added to a reply subject, or "".

@@ -12,7 +12,15 @@ func (l *Log) LullMessage() *sync.LullMessage {
 	return lullRecall(l.lullID()).OrUnmarked()
 }
 
-func (f *logFuture) lullPropose() { f.lullCall, f.lull = sync.Lull.Propose(nil) }
+func (f *logFuture) lullPropose() {
+	f.lullCall, f.lull = sync.Lull.Propose(nil)
+	f.lullProposer = sync.Lull.Turn()
+}
+
+// lullIsOwn reports whether this goroutine proposed the entry, and is still on the same work. Anyone may wait for a future.
+func (d *deferError) lullIsOwn() bool {
+	return d.lullCall.ID != 0 && d.lullProposer == sync.Lull.Turn()
+}
 
 // A lullEntryID has the time too, since one process may be in several clusters.
 type lullEntryID struct {

@@ -17,7 +17,7 @@ type LullLog uint64
 
 // LullMayLog is false if LullStartLog would return zero. It costs a load or two.
 func LullMayLog() bool {
-	return lullCore.Wanted|lullCore.Step != 0 && lullCore.Tags != 0 && getg().lull.Record.Logging == 0
+	return lullCore.Wanted&^LullWantsClearStacks|lullCore.Step != 0 && lullCore.Tags != 0 && getg().lull.Record.Logging == 0
 }
 
 // LullStartLog comes before a call whose context has a request, or none if that is nil. Unless it returns zero, Leave must follow.

@@ -210,7 +210,7 @@ func LullText(call *LullCall, buf *[LullTextLen]byte) string {
 		t.Tag = call.Serving.Token.Tag
 		// Other requests may come to use a stream, and only its sender would know.
 		// Above stands for a plain call, so it names nothing that came another way.
-		if in := call.Serving; !call.Sends && in.ID&(LullFlags&^(LullTraced|LullPicked)) == 0 {
+		if in := call.Serving; !call.Sends && call.ID&LullMessageBit == 0 && in.ID&(LullFlags&^(LullTraced|LullPicked)) == 0 {
 			t.Above = in.Token.Caller
 		}
 		if call.Serving.ID&LullPicked != 0 {
@@ -219,7 +219,7 @@ func LullText(call *LullCall, buf *[LullTextLen]byte) string {
 		if t.Tag != 0 {
 			t.Tag = lullCore.TagKey.Mask(t.Tag, t.Caller)
 		}
-	} else if call.Serving == nil {
+	} else if call.Serving == nil || !lullIsServed(call.Serving) { // a worker outlives the request that started it
 		t.Followed = LullFromRoot
 	}
 	t.Encode(buf)

@@ -140,23 +140,37 @@ func lullEndJobFromAny(first *scase, sends, receives int) {
 
 // These are for the program's own code. See package keep.
 
-// lullBeginJob says that this turn of a loop is for the value just received. A loop inside a job leaves that job as it is.
+// lullBeginJob says that this turn of a loop is for the value just received. Another loop inside a job leaves that job as it is.
 //
 //go:linkname lullBeginJob
 //go:nosplit
-func lullBeginJob() {
-	if getg().lull.Jobs == LullGotJob {
-		lullTakeJob()
+func lullBeginJob(loop uint32) {
+	if getg().lull.Jobs != 0 {
+		lullTakeJob(loop)
 	}
 }
 
+// lullLeaveJob ends the job that a loop has begun, if any. It returns zero, so that a condition can call it.
+//
+//go:linkname lullLeaveJob
+func lullLeaveJob(loop uint32) int {
+	if gp := getg(); gp.lull.Jobs&LullHasJob != 0 && lullPrivateOf(gp).jobLoop == loop {
+		gp.lull.Jobs &^= LullHasJob
+		gp.lull.Record.Turn++
+	}
+	return 0
+}
+
 //go:noinline
-func lullTakeJob() {
+func lullTakeJob(loop uint32) {
 	gp := getg()
-	r := gp.lull.Record
+	r := lullPrivateOf(gp)
+	if lullLeaveJob(loop); gp.lull.Jobs != LullGotJob {
+		return
+	}
 	gp.lull.Jobs = 0
 	if lullWantsJobs() && !r.Handler && !gp.lull.Acting {
-		gp.lull.Jobs, r.Job, r.JobFrom = LullHasJob, r.Got, r.GotFrom
+		gp.lull.Jobs, r.Job, r.JobFrom, r.jobLoop = LullHasJob, r.Got, r.GotFrom, loop
 		r.Turn++
 	}
 }

@@ -10,23 +10,26 @@ import (
 	"unsafe"
 )
 
-// lullHTTPRequest is the type *http.Request, and where a request has its context.
+// lullHTTPRequest has the types *http.Request and context.Context, and where a request has its context.
 var lullHTTPRequest struct {
-	typ     *abi.Type
-	context uintptr
+	typ, contextType *abi.Type
+	context          uintptr
 }
 
 // LullKnowRequests takes a nil *http.Request, and the offset of a request's context.
 func LullKnowRequests(request any, context uintptr) {
 	lullHTTPRequest.typ, lullHTTPRequest.context = efaceOf(&request)._type, context
+	for _, field := range lullHTTPRequest.typ.Elem().StructType().Fields {
+		if field.Offset == context {
+			lullHTTPRequest.contextType = field.Typ
+		}
+	}
 }
 
 // LullHeldBy returns the one request that a context or its parents have in a field, or nil.
-// It takes the context by a pointer, which gives the type context.Context too.
-func LullHeldBy(context any) *LullInbound {
-	e := efaceOf(&context)
-	s := lullSearch{context: (*abi.Type)(noescape(unsafe.Pointer(e._type))).Elem(), left: 64}
-	s.inInterface((*iface)(noescape(e.data)))
+func LullHeldBy(context LullContext) *LullInbound {
+	s := lullSearch{context: lullHTTPRequest.contextType, left: 64}
+	s.inInterface((*iface)(noescape(unsafe.Pointer(&context))))
 	if s.several {
 		return nil
 	}

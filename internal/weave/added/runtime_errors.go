@@ -31,17 +31,28 @@ func lullAnswer() *LullAnswer {
 	return r.Answer
 }
 
-// LullKeepRequest notes the server's value for this goroutine's request.
+// LullKeepRequest notes the server's value for this goroutine's request. A breakpoint may be set before that fails.
 func LullKeepRequest(request any) {
-	if LullAwaitsErrors() {
-		lullAnswer().Request = request
+	if r := lullPrivateOf(getg()); r.Handler {
+		r.request = request
 	}
+}
+
+// A lullComplaint is an answer that one goroutine has given, and another will send. It never changes.
+type lullComplaint struct {
+	LullAnswer
+	code int
 }
 
 // LullComplain notes the text that will follow an HTTP status.
 func LullComplain(code int, text string) {
-	if lullIsServerError(code) && LullAwaitsErrors() {
-		lullAnswer().Complaint = text
+	if !lullIsServerError(code) || !LullAwaitsErrors() {
+		return
+	}
+	answer := lullAnswer()
+	answer.Complaint = text
+	if gp := getg(); gp.lull.Acting && lullIsServed(gp.lull.Serving) {
+		lullPrivateOf((*g)(unsafe.Pointer(gp.lull.Serving.Handler))).complaint.Store(&lullComplaint{*answer, code})
 	}
 }
 
@@ -62,18 +73,20 @@ func lullNoteError(text string) {
 	}
 }
 
-// placeOf returns the line of the program's own code that made the first error whose text ends a message, or "".
-func (answer *LullAnswer) placeOf(message string) string {
-	for i := range answer.Made {
+// placeOf returns the line of the program's own code that made a message's error, or the innermost one that this wraps. It is "" if there is none.
+func (answer *LullAnswer) placeOf(message string) (place string) {
+	for i := len(answer.Made) - 1; i >= 0; i-- {
 		made := &answer.Made[i]
-		if made.Text == "" || !stringslite.HasSuffix(message, made.Text) {
+		before, ends := stringslite.CutSuffix(message, made.Text)
+		isWrapped := stringslite.HasSuffix(before, ": ") || stringslite.HasSuffix(before, "desc = ") // as gRPC prints a status
+		if made.Text == "" || !ends || !isWrapped && (before != "" || place != "") {
 			continue
 		}
-		if place := lullOwnLine(made.Returns[:]); place != "" {
-			return place
+		if line := lullOwnLine(made.Returns[:]); line != "" {
+			place, message = line, made.Text
 		}
 	}
-	return ""
+	return place
 }
 
 // lullOwnLine returns the innermost place among some return addresses that is in the program's own code, or "".
@@ -117,10 +130,14 @@ func LullAnswerHTTP(code int, text string) {
 //
 //go:noinline
 func LullFail(code int, name, message string) {
-	answer, asked := lullAnswer(), getg().lull.Record.Asked
+	answer, own := lullAnswer(), lullPrivateOf(getg())
 	if answer.Failed {
 		return
 	}
+	if handed := own.complaint.Load(); handed != nil && handed.For == answer.For && handed.code == code {
+		*answer = handed.LullAnswer
+	}
+	asked := own.Asked
 	answer.Failed = true
 	if message == "" {
 		message = answer.Complaint
@@ -146,7 +163,7 @@ func LullFail(code int, name, message string) {
 	} else {
 		add("; its handler is ", lullHandlerName()) // which has returned, so the stack lacks it
 	}
-	lullHandlerError(unsafe.String(&summary[0], size), code, message, asked.Path, answer.Request)
+	lullHandlerError(unsafe.String(&summary[0], size), code, message, asked.Path, own.request)
 }
 
 // lullHandlerError is a place for a breakpoint.

@@ -6,6 +6,7 @@ package runtime
 // works for: one request may start a worker that then takes others' jobs.
 
 import (
+	"internal/runtime/atomic"
 	"unsafe"
 )
 
@@ -35,13 +36,28 @@ var (
 // LullActive reports whether the process runs under lull.
 func LullActive() bool { return lullCore.Incarnation != 0 }
 
+// lullPrivate is a goroutine's record, and then the state that only its own process reads.
+type lullPrivate struct {
+	LullRecord
+	// jobLoop names the loop that began the record's Job.
+	jobLoop uint32
+	// endedTurn is that of a request which an earlier goroutine handled on this g, and which this one has inherited.
+	endedTurn uint32
+	// request is the server's own value for the request that it handles.
+	request any
+	// complaint is from a goroutine that runs the handler in its place.
+	complaint atomic.Pointer[lullComplaint]
+}
+
+func lullPrivateOf(gp *g) *lullPrivate { return (*lullPrivate)(unsafe.Pointer(gp.lull.Record)) }
+
 // lullNewRecord pads a record so that it shares no line of the cache with another.
 func lullNewRecord() *LullRecord {
 	const line = 64
 	return &new(struct {
-		record LullRecord
-		_      [(line - unsafe.Sizeof(LullRecord{})%line) % line]byte
-	}).record
+		lullPrivate
+		_ [line - unsafe.Sizeof(lullPrivate{})%line]byte
+	}).LullRecord
 }
 
 func lullStart(child, parent *g) {
@@ -51,6 +67,9 @@ func lullStart(child, parent *g) {
 		return
 	}
 	c.Serving, c.Tag = p.Serving, p.Tag
+	if in := c.Serving; in != nil && in.Handler == uintptr(unsafe.Pointer(child)) {
+		lullPrivateOf(child).endedTurn = uint32(in.ID)
+	}
 	starter := &c.Record.Starter
 	starter.G, starter.Turn, starter.Joins = uintptr(unsafe.Pointer(parent)), p.Record.Turn, p.Record.Joins
 	c.Record.Started, c.Record.Named, p.Record.Spawned = true, 0, true
@@ -64,7 +83,7 @@ func lullMoveOn(gp *g) {
 	r := gp.lull.Record
 	gp.lull.Serving, gp.lull.Tag, gp.lull.Acting, gp.lull.Jobs = nil, 0, false, 0
 	if r.Handler {
-		r.Asked = LullAsked{}
+		r.Asked, lullPrivateOf(gp).request = LullAsked{}, nil
 	}
 	if lullHasAnswers && r.Answer != nil {
 		*r.Answer = LullAnswer{} // or else it would keep the request alive

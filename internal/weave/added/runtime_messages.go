@@ -34,9 +34,7 @@ func (m LullMessages) Request(ctx LullContext) LullCall {
 
 // IsFollowed reports whether a user has tagged or picked the call's request, has named its trace, or steps through it.
 func (call LullCall) IsFollowed() bool {
-	in := call.Serving
-	return call.Step != 0 || call.Proven && (lullIsChosen(in) ||
-		in.ID&LullTraced != 0 && lullCore.Wanted&LullWantsTraced != 0 && lullCore.Selectors.HasTrace((*LullTracedInbound)(unsafe.Pointer(in)).Trace))
+	return call.Step != 0 || call.Proven && lullIsFollowed(call.Serving)
 }
 
 // Carry lets the hooks that this goroutine passes next know whose messages it sends. Nil ends that.
@@ -69,7 +67,9 @@ func (m LullMessages) note(ctx LullContext, anyRequest bool) (call LullCall) {
 	}
 	var named *LullInbound
 	if ctx != nil {
-		named, _ = ctx.Value(LullKey{}).(*LullInbound)
+		if named, _ = ctx.Value(LullKey{}).(*LullInbound); named == nil {
+			named = LullHeldBy(ctx)
+		}
 	}
 	in, proven := lullClaim(gp, named)
 	call = LullCall{Serving: in, LullCallTraits: LullCallTraits{Step: lullStepOf(gp, in, proven), Proven: proven}}
@@ -232,9 +232,7 @@ func (r *LullReceipt) Read(name string, value []byte) (isToken bool) {
 	case LullBaggageField, LullBaggageHeader:
 		r.labels.Read(LullBaggageField, text)
 	case LullTraceField, LullTraceHeader:
-		if lullCore.Wanted != 0 { // or else nobody would see the id
-			r.labels.Read(LullTraceField, text)
-		}
+		r.labels.Read(LullTraceField, text)
 	default:
 		return false
 	}
@@ -371,5 +369,12 @@ func lullResume(before *LullInbound) {
 func lullReturnTo(gp *g, before *LullInbound) {
 	r := gp.lull.Record
 	lullTurnTo(gp, before)
-	r.Handler, r.Spawned = before != nil && before.ID&LullTaken != 0 && before.Handler == uintptr(unsafe.Pointer(gp)), true
+	tookIt := before != nil && before.ID&LullTaken != 0 && before.Handler == uintptr(unsafe.Pointer(gp)) && uint32(before.ID) != lullPrivateOf(gp).endedTurn
+	r.Handler, r.Spawned = tookIt, true
+}
+
+// Turn names this goroutine and the work that it is on.
+func (LullMessages) Turn() uint64 {
+	r := getg().lull.Record
+	return uint64(r.Index)<<32 | uint64(r.Turn)
 }

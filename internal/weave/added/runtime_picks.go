@@ -52,6 +52,12 @@ func lullPicksOf(in *LullInbound) *LullPicks { return &(*LullTracedInbound)(unsa
 // lullIsChosen reports whether a request is tagged or picked.
 func lullIsChosen(in *LullInbound) bool { return in.Token.Tag != 0 || in.ID&LullPicked != 0 }
 
+// lullIsFollowed is also true of a request whose trace some breakpoint names.
+func lullIsFollowed(in *LullInbound) bool {
+	mayBeNamed := in.ID&LullTraced != 0 && lullCore.Wanted&LullWantsTraced != 0
+	return lullIsChosen(in) || mayBeNamed && lullCore.Selectors.HasTrace((*LullTracedInbound)(unsafe.Pointer(in)).Trace)
+}
+
 // lullIsAwaited reports whether some breakpoint that shows callers may be for just this request's tag or picks.
 func lullIsAwaited(in *LullInbound) bool {
 	isWanted := func(number uint32) bool { return number != 0 && lullCore.Wanted&LullWantsOwner(number) != 0 }

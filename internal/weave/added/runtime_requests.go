@@ -153,6 +153,9 @@ func lullHandle(gp *g, in *LullInbound) {
 	if lullIsChosen(in) && lullCore.Tags == 0 {
 		atomic.Store64(&lullCore.Tags, 1)
 	}
+	if lullIsFollowed(in) {
+		lullClearStack()
+	}
 	r.Handler, r.Spawned, r.Messages = true, false, 0
 	for i := range lullCore.Awaiting {
 		if lullAwaited[i%LullMaxAwaited] == in.Token.Caller {
@@ -165,6 +168,14 @@ func lullHandle(gp *g, in *LullInbound) {
 func lullIsServed(in *LullInbound) bool {
 	handler := &(*g)(unsafe.Pointer(in.Handler)).lull
 	return in.Handler != 0 && handler.Serving == in && handler.Record.Handler
+}
+
+// LullHandled returns the request whose handler this goroutine runs, or nil.
+func LullHandled() *LullInbound {
+	if in, proven := lullClaim(getg(), nil); proven {
+		return in
+	}
+	return nil
 }
 
 // LullMayAct reports whether this goroutine has yet to run a handler.

@@ -71,7 +71,8 @@ func (ps *produceSet) lullMark() {
 				continue
 			}
 			if mayMark && ps.parent.lullSettingsOf(topic, partition).takeTokens(len(set.msgs), int64(set.bufferBytes)) {
-				batch.Records[i].Headers = append(batch.Records[i].Headers, &RecordHeader{Key: []byte(sync.LullField), Value: m.lull.Text()})
+				r := batch.Records[i]
+				r.Headers = append(r.Headers, &RecordHeader{Key: []byte(sync.LullField), Value: lullTokenFor(*m.lull, topic, r.Value)})
 			}
 			m.lull.Finish(nil)
 		}
@@ -108,10 +109,10 @@ func (p *asyncProducer) lullSettingsOf(topic string, partition int32) lullSettin
 }
 
 func (m *ConsumerMessage) lullReceive(topics *lullTopics) {
-	var receipt sync.LullReceipt
+	receipt := lullReceipt{topic: m.Topic, value: m.Value}
 	kept := m.Headers[:0]
 	for _, h := range m.Headers {
-		if h == nil || !receipt.Read(string(h.Key), h.Value) {
+		if h == nil || !receipt.read(string(h.Key), h.Value) {
 			kept = append(kept, h)
 		}
 	}

@@ -4,16 +4,22 @@ package keep
 // That ends a job by itself as the worker turns to the same channel again, so no line gains code that had none.
 
 import (
+	"fmt"
 	"go/ast"
 	"go/token"
 	"go/types"
+	"hash/crc32"
+	"path/filepath"
 	"slices"
 )
 
 // jobSupport is the part of Support that these edits need.
 const jobSupport = `
 //go:linkname lullBeginJob runtime.lullBeginJob
-func lullBeginJob()
+func lullBeginJob(loop uint32)
+
+//go:linkname lullLeaveJob runtime.lullLeaveJob
+func lullLeaveJob(loop uint32) int
 
 //go:linkname lullEndJob runtime.lullEndJob
 func lullEndJob()
@@ -26,11 +32,11 @@ func (m *messageEditor) worker(loop ast.Stmt) {
 	switch loop := loop.(type) {
 	case *ast.RangeStmt:
 		if body = loop.Body; isKnown(m.TypeOf(loop.X)) && is[*types.Chan](m.TypeOf(loop.X).Underlying()) && m.isJob(loop.Key) {
-			m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(loop, body.Lbrace+1, "lullBeginJob(); ")})
+			m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(loop, body.Lbrace+1, m.jobCall("Begin", loop)+"; ")})
 		}
 	case *ast.ForStmt:
 		if body = loop.Body; len(body.List) > 0 {
-			m.beginJobs(body.List[0])
+			m.beginJobs(loop)
 		}
 	}
 	if len(m.early) == begins {
@@ -50,18 +56,37 @@ func (m *messageEditor) worker(loop ast.Stmt) {
 	m.afterBatching(body.List, end)
 }
 
-// beginJobs takes the first statement of a loop.
-func (m *messageEditor) beginJobs(first ast.Stmt) {
+// beginJobs edits a loop whose first statement receives a job. Its next turn may use another channel, or have no job, or never come.
+func (m *messageEditor) beginJobs(loop *ast.ForStmt) {
+	first, begins := loop.Body.List[0], len(m.early)
 	if m.receivesJob(first) {
-		m.early = append(m.early, Edit{At: first.End(), Text: "; lullBeginJob()"})
+		m.early = append(m.early, Edit{At: first.End(), Text: "; " + m.jobCall("Begin", loop)})
 	}
+	var others []*ast.CommClause
 	if choice, ok := first.(*ast.SelectStmt); ok {
 		for _, stmt := range choice.Body.List {
 			if clause := stmt.(*ast.CommClause); m.receivesJob(clause.Comm) {
-				m.early = append(m.early, Edit{At: clause.Colon + 1, Text: "lullBeginJob(); "})
+				m.early = append(m.early, Edit{At: clause.Colon + 1, Text: m.jobCall("Begin", loop) + "; "})
+			} else if len(clause.Body) > 0 {
+				others = append(others, clause)
 			}
 		}
 	}
+	if len(m.early) == begins {
+		return
+	}
+	for _, clause := range others {
+		m.early = append(m.early, Edit{At: clause.Body[0].Pos(), Text: m.jobCall("Leave", loop) + "; "})
+	}
+	if loop.Cond != nil {
+		m.late = append(m.late, Edit{At: loop.Cond.End(), Text: " || " + m.jobCall("Leave", loop) + " != 0"})
+	}
+}
+
+// jobCall returns a call of the runtime, with a number that tells a loop from the program's others.
+func (m *messageEditor) jobCall(verb string, loop ast.Stmt) string {
+	at := m.Positions.Position(loop.Pos())
+	return fmt.Sprintf("lull%sJob(%d)", verb, crc32.ChecksumIEEE(fmt.Append(nil, m.Path, filepath.Base(at.Filename), at.Offset)))
 }
 
 func (m *messageEditor) receivesJob(stmt ast.Stmt) bool {

@@ -144,6 +144,7 @@ func (m *messageEditor) loopsIn(root ast.Node, inLoop bool) {
 		case *ast.FuncLit:
 			return false
 		case *ast.ForStmt:
+			m.declaredInHead(node, node.Init, node.Body)
 			m.loopsIn(node.Body, true)
 			return false
 		case *ast.RangeStmt:
@@ -155,11 +156,36 @@ func (m *messageEditor) loopsIn(root ast.Node, inLoop bool) {
 				m.scope(received.Lhs, nil, node.Colon+1, node.Body)
 			}
 		}
-		if inLoop {
-			m.declaredIn(statementsOf(node))
+		if !inLoop {
+			return true
 		}
+		switch node := node.(type) {
+		case *ast.IfStmt:
+			m.declaredInHead(node, node.Init, node)
+		case *ast.SwitchStmt:
+			m.declaredInHead(node, node.Init, node.Body.List...)
+		}
+		m.declaredIn(statementsOf(node))
 		return true
 	})
+}
+
+// declaredInHead takes the message that the first statement of an if, a switch or a for declares, in each of its branches.
+func (m *messageEditor) declaredInHead(head ast.Node, init ast.Stmt, branches ...ast.Stmt) {
+	declared, ok := init.(*ast.AssignStmt)
+	if !ok || isLiteral(declared.Rhs[0]) {
+		return
+	}
+	for _, branch := range branches {
+		switch branch := branch.(type) {
+		case *ast.BlockStmt:
+			m.scope(declared.Lhs, head, branch.Lbrace+1, branch.List)
+		case *ast.CaseClause:
+			m.scope(declared.Lhs, nil, branch.Colon+1, branch.Body)
+		case *ast.IfStmt:
+			m.declaredInHead(branch, init, branch.Body, branch.Else)
+		}
+	}
 }
 
 func statementsOf(node ast.Node) []ast.Stmt {
@@ -205,7 +231,7 @@ func (m *messageEditor) noteTaken(take string, variables ...ast.Expr) {
 }
 
 // scope takes the one message among some new variables ahead of some statements. It resumes the earlier work on each
-// way out of them but a return or a panic, which the function's deferred call covers. The head is that of a range statement, or nil.
+// way out of them but a return or a panic, which the function's deferred call covers. The head is the statement that declares the variables, or nil.
 func (m *messageEditor) scope(variables []ast.Expr, head ast.Node, start token.Pos, list []ast.Stmt) {
 	take := m.takeOf(variables...)
 	if take == "" || len(list) == 0 {

@@ -26,6 +26,7 @@ func runPeer() {
 	conn := connect()
 	must(conn.Subscribe("peer.event", func(m *nats.Msg) { check(conn.Publish("peer.report", fmt.Append(nil, m.Reply != "", len(m.Data)))) }))
 	check(conn.Flush())
+	servePeer()
 	fmt.Println("ready")
 	select {}
 }

@@ -26,6 +26,9 @@ func startKafka(broker string) {
 		return err
 	}
 	ways["franz"] = func(ctx context.Context, to, job string) error { return produce(ctx, to, []byte(job)) }
+	ways["processed"] = func(ctx context.Context, to, job string) error {
+		return franz.ProduceSync(ctx, &kgo.Record{Topic: "processed", Key: []byte(to + "-franz"), Value: []byte(job)}).FirstErr()
+	}
 	ways["franz-largest"] = func(ctx context.Context, to, job string) error { return produce(ctx, to, padded(job, batchLimit-80)) }
 
 	go eachMessage(kafka.NewReader(kafka.ReaderConfig{Brokers: []string{broker}, Topic: name + "-kafkago", MaxWait: time.Second}))

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"runtime"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+// A machine passes its entries on, as messages that need no broker.
+type machine struct{ raft.FSM }
+
+var applied, awaited = make(chan *raft.Log, 1), make(chan struct{}, 1)
+
+func (machine) Apply(entry *raft.Log) any {
+	if len(entry.Data) > 0 {
+		<-awaited
+		leaf("applied")
+		return nil
+	}
+	applied <- entry
+	return nil
+}
+
+func startEntries() {
+	config := raft.DefaultConfig()
+	config.LocalID, config.LogOutput = "only", io.Discard
+	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = 50*time.Millisecond, 50*time.Millisecond, 50*time.Millisecond
+	store := raft.NewInmemStore()
+	address, transport := raft.NewInmemTransport("")
+	node := must(raft.NewRaft(config, machine{}, store, store, raft.NewDiscardSnapshotStore(), transport))
+	check(node.BootstrapCluster(raft.Configuration{Servers: []raft.Server{{ID: config.LocalID, Address: address}}}).Error())
+	<-node.LeaderCh()
+
+	futures := make(chan raft.Future, 1)
+	on("/propose", func(*http.Request) { futures <- node.Apply([]byte("late"), 0) })
+	on("/flush", func(*http.Request) {
+		awaited <- struct{}{}
+		check((<-futures).Error())
+	})
+	for path, consume := range map[string]func(done chan struct{}){"/in-head": consumeInHead, "/reused": consumeAndEnd} {
+		begun, done := make(chan struct{}), make(chan struct{})
+		go func() {
+			<-begun
+			consume(done)
+		}()
+		on(path, func(*http.Request) {
+			check(node.Apply(nil, 0).Error())
+			close(begun)
+			<-done
+		})
+	}
+}
+
+func next() (*raft.Log, bool) { return <-applied, true }
+
+func consumeInHead(done chan struct{}) {
+	for {
+		if entry, ok := next(); ok && entry != nil {
+			leaf("in head")
+			close(done)
+			return
+		}
+	}
+}
+
+func consumeAndEnd(done chan struct{}) {
+	entry, _ := next()
+	startChores(entry, done)
+}
+
+// startChores leaves a goroutine that starts another, on the g that has handled the entry.
+func startChores(entry *raft.Log, done chan struct{}) {
+	runtime.KeepAlive(entry)
+	go func() {
+		go func() {
+			look(new(raft.Log))
+			leaf("chore")
+			close(done)
+		}()
+		<-done
+	}()
+}
+
+func look(entry *raft.Log) { runtime.KeepAlive(entry) }
