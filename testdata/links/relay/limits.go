@@ -51,6 +51,9 @@ func startTightTopic(broker string) {
 			if err := errors.Join(send(ctx), send(ctx)); err != nil {
 				return err
 			}
+			if err := awaitOffset(ctx, broker, before+3); err != nil { // a producer that wants no answer does not wait for that
+				return err
+			}
 			if stored := nextOffset(ctx) - before - 1; stored != 2 {
 				return fmt.Errorf("the topic has %d of 2 records", stored)
 			}
@@ -61,6 +64,18 @@ func startTightTopic(broker string) {
 			return forward(ctx, job)
 		}
 	}
+}
+
+// awaitOffset waits until the next record of the topic "tight" would have at least an offset.
+func awaitOffset(ctx context.Context, broker string, offset int64) error {
+	conn := must(kafka.DialLeader(ctx, "tcp", broker, "tight", 0))
+	defer conn.Close()
+	for end := time.Now().Add(20 * time.Second); must(conn.ReadLastOffset()) < offset; time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			return errors.New("the topic lacks a record")
+		}
+	}
+	return nil
 }
 
 // startArchive makes a stream that keeps requests, and leaves the answers to their subscriber.
