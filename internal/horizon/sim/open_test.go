@@ -12,8 +12,27 @@ func TestAHostThatIsCutOffAsAFarFleetEngagesStaysWithinTheTolerance(t *testing.T
 	s := fleet(7, delayed(80*ms), 12*sec)
 	s.Steps = []Step{{At: 3 * sec, Op: Arm}, {At: 5 * sec, Op: Isolate, Host: 2, For: 7 * sec}}
 	var err error
-	if skew := Run(s).WorstSkew; skew > horizon.DefaultTolerance {
+	r := Run(s)
+	if r.Violation != nil && r.Violation.Promise != Skew {
+		t.Error(r.Violation)
+	}
+	atMost(t, "skew", r.WorstSkew, 2*80*ms) // one round
+	if skew := r.WorstSkew; skew > horizon.DefaultTolerance {
 		err = fmt.Errorf("the clocks are %v apart", skew)
 	}
 	knownbug.Expect(t, "cut-host-passes-tolerance", err)
+}
+
+func TestClocksMeetAgainUnderPromises(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{55, 197} {
+		script := withEveryLinkDelayed(Random(seed, 2+int(seed%6)))
+		skew := clean(t, script).FinalSkew
+		atMost(t, "the final skew", skew, 5*ms)
+		var err error
+		if skew > agreement(script) {
+			err = fmt.Errorf("with seed %d the clocks end %v apart", seed, skew)
+		}
+		knownbug.Expect(t, "promises-leave-clocks-apart", err)
+	}
 }

@@ -62,6 +62,15 @@ func TestRandomScriptsWithPromises(t *testing.T) {
 	})
 }
 
+func withEveryLinkDelayed(s Script) Script {
+	s.ArmedEvery, s.Weather = 4, Weather{Delay: time.Duration(2+s.Seed%7) * ms}
+	return s
+}
+
+func TestRandomScriptsWithPromisesFromEveryHost(t *testing.T) {
+	checkRandomScripts(t, withEveryLinkDelayed)
+}
+
 func TestRandomStallsWithPromises(t *testing.T) { checkRandomStalls(t, promising) }
 
 func TestPromisingHostsThatStallOrAreIsolated(t *testing.T) {

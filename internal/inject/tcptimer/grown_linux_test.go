@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 )
 
@@ -94,6 +95,22 @@ func TestASenderKeepsPaceWithItsReaderAfterAPause(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASenderKeepsPaceWhenAGrownBufferFillsAgain(t *testing.T) {
+	s := newPushedStream(t, 0)
+	g, size := s.pause()
+	s.read(s.sent)
+	must.Succeed(t, g.restore(time.Hour))
+	s.fill()
+	before := s.received()
+	s.read(2 * size)
+	time.Sleep(2 * tick)
+	var err error
+	if s.received() == before {
+		err = errors.New("the reader has taken twice its old buffer, and the sender still waits")
+	}
+	knownbug.Expect(t, "pause-stalls-stream-later", err)
 }
 
 func TestAMembersSenderKeepsPaceWhenItsReceiverFillsAgain(t *testing.T) {
