@@ -1,6 +1,6 @@
 # With far hosts, a stop takes longer than 100 ms
 
-A [stated limit](../../docs/limits.md).
+A [stated limit](../../docs/limits.md), which stays an expected failure since it misses a promised figure.
 
 Found by the benchmark with slow hosts.
 

@@ -1,6 +1,6 @@
 # A short pause stalled a stream a minute later
 
-For a sender outside the fleet, a [stated limit](../../docs/limits.md).
+For a sender outside the fleet, it is open: `TestASenderKeepsPaceWhenAGrownBufferFillsAgain` is expected to fail.
 
 Found by a model tester of the core. A receiver with `SetReadBuffer(64 KB)` took 200 KB/s from a sender with more. A minute after a pause of 1 s the stream stood still, and a write failed at its deadline of 10 s.
 
