@@ -54,6 +54,11 @@ type shotKey struct {
 
 // capture copies a pass that does not stop the fleet. Its request goes on, unless it is a logpoint's.
 func (a *hitService) capture(p *visit) {
+	if !p.mayDelay(p.intent.SnapshotWait()+p.intent.ParkLimit(), p.longestPark()) {
+		p.Member.Traps.Postpone(p.Breakpoint, p.Edition, a.page.Real()+int64(delayedRest))
+		p.uncaptured(tooDelayed)
+		return
+	}
 	if wait := a.admit(p); wait > 0 {
 		a.postpone(p, wait)
 		p.uncaptured(tooMany)
@@ -183,6 +188,7 @@ func (c *callerSearch) traced(chain token.Chain) {
 
 func (c *callerSearch) holdReply(chain token.Chain) {
 	m := c.pass.Member
+	c.pass.hits.replyHolds.Add(heldReply{m, chain.Request})
 	if records, err := m.Local.CallRecords(m.Local); err == nil && !chain.Token.Caller.IsZero() && c.pass.isOwn(chain) {
 		c.inTime.Store(false)
 		_ = records.HoldReply(m.Local, chain.Request) // without it, the callers may have returned
@@ -222,9 +228,11 @@ func (c *callerSearch) stillHolds(chain token.Chain) bool {
 func (c *callerSearch) releaseReplies() {
 	m := c.pass.Member
 	for _, request := range c.held {
-		if records, err := m.Local.CallRecords(m.Local); err == nil {
-			_ = records.ReleaseReply(m.Local, request) // the delay also ends by itself
-		}
+		c.pass.hits.replyHolds.Done(heldReply{m, request}, func() {
+			if records, err := m.Local.CallRecords(m.Local); err == nil {
+				_ = records.ReleaseReply(m.Local, request) // the delay also ends by itself
+			}
+		})
 	}
 }
 

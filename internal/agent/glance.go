@@ -65,6 +65,8 @@ func (a *hitService) admitGlance(v *visit) (_ *glance, refusal string) {
 			time.AfterFunc(2*v.intent.ParkLimit()-v.age(), v.Member.Traps.ForgiveDebt)
 		}
 		return nil, tooLateGlance
+	case !v.mayDelay(v.intent.SnapshotWait(), v.intent.ParkLimit()):
+		return nil, tooDelayed
 	}
 	done, isRare := a.glanceTime.begin(int(v.Breakpoint), v.intent.ParkLimit(), time.Now())
 	if done == nil {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lull.example/lull/internal/agent/delay"
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/lend"
 	"lull.example/lull/internal/agent/members"
@@ -28,6 +29,8 @@ type hitService struct {
 	lastHits    atomic.Int64 // when a ring last had hits, in real time
 	copies      *lend.Copies
 	glanceTime  timeShare
+	delays      delay.Ledger[delayed]
+	replyHolds  delay.Holds[heldReply]
 	lastCount   atomic.Uint64 // how many that ring had
 	lacks       lacks
 	ahead       ahead

@@ -46,6 +46,9 @@ type visit struct {
 	// mayBeRationed says that no pass of its breakpoint needs a copy to be judged, and that no count picks among them.
 	mayBeRationed bool
 
+	// charge, if it is not nil, adds the thread's wait to its request's delay. See mayDelay.
+	charge func()
+
 	glance      *glance // nil unless it may yet be a snapshot with no pause
 	whyNoGlance string
 	failsAlways bool // its snapshot has failed, as the next pass's would

@@ -71,6 +71,10 @@ tookSlot:
 	JNE  copyStack
 	MOVQ const_inboundID(SI), AX
 	MOVQ header_gHold(R12), CX
+	MOVQ (DI)(CX*1), SI
+	NOTQ SI
+	CMPQ SI, AX
+	JEQ  copyStack // a snapshot holds the reply, and for longer
 	MOVQ AX, (DI)(CX*1)
 
 copyStack:

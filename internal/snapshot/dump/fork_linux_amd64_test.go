@@ -57,9 +57,15 @@ func TestAForkKeepsNoFileOpenThroughAMapping(t *testing.T) {
 }
 
 func TestAForkGivesNoZerosForPagesThatAreYetToBeSupplied(t *testing.T) {
+	for seed := range uint64(4) {
+		checkLazyPages(t, seed)
+	}
+}
+
+func checkLazyPages(t *testing.T, seed uint64) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	lazy := maker{Rand: rand.New(rand.NewPCG(1, 0))}.faultedByHandler(64 * page)
+	lazy := maker{Rand: rand.New(rand.NewPCG(seed, 0))}.faultedByHandler(64 * page)
 	if lazy == nil {
 		t.Skip("this user has no userfaultfd")
 	}
