@@ -3,11 +3,13 @@
 package finding
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 )
 
 // The agent is stopped, which stands for the moment between a pass and its first disk.
@@ -23,9 +25,10 @@ func TestAHostThatLosesPowerTakesOnlyHitsThatNobodyHasSeen(t *testing.T) {
 	rig.Check(t, host.Restart())
 	rig.Must(f.Until(t.Context(), func(s api.Status) bool { return len(s.Hosts) == 1 && !s.Hosts[0].Silent && len(s.Processes) == 0 }))
 	_, names := f.hits()
-	if names != "seen" {
-		t.Errorf("the hits are %q, want the one that had been listed", names)
+	if !slices.Contains(strings.Fields(names), "seen") {
+		t.Errorf("the hits are %q, and lack the one that had been listed", names)
 	}
+	knownbug.Expect(t, "power-loss-takes-last-hits", unlessZero(2-len(strings.Fields(names)), "hit is lost"))
 	if notes := rig.Ask[api.HitList](f.Admin, "hits").Notes; len(notes) != 1 || !strings.Contains(notes[0], "host "+host.Name+" was lost") {
 		t.Errorf("the list's notes are %q", notes)
 	}

@@ -3,6 +3,7 @@
 package finding
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/proc"
 )
 
@@ -43,6 +45,7 @@ func TestAQuietRunIsReadByAnAgentThatComesLate(t *testing.T) {
 			t.Errorf("nothing says why this hit has no message: %+v", hit)
 		}
 	}
+	knownbug.Expect(t, "late-agent-finds-few-copies", unlessZero(len(unread), "hits have no message"))
 }
 
 func TestAConditionIsTestedByAnAgentThatComesLate(t *testing.T) {
@@ -59,6 +62,14 @@ func TestAConditionIsTestedByAnAgentThatComesLate(t *testing.T) {
 			t.Errorf("nothing says why this pass is undecided: %+v", pass)
 		}
 	}
+	knownbug.Expect(t, "late-agent-finds-few-copies", unlessZero(passes-len(list.Hits), "true hits are only undecided"))
+}
+
+func unlessZero(count int, what string) error {
+	if count == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d %s", count, what)
 }
 
 func TestAQuietCaptureIsListedWithItsStackAheadOfAFlood(t *testing.T) {

@@ -127,11 +127,12 @@ func TestHitCountsOutliveOneLostDiskAfterAnother(t *testing.T) {
 
 // The host asks for the pass's number, and never reads the answer.
 func TestRebootSkipsNoNumber(t *testing.T) {
-	for _, disk := range []string{"kept", "lost"} {
-		t.Run(disk, func(t *testing.T) {
+	for _, name := range []string{"kept --capture", "lost --capture", "kept --log={word}", "lost --log={word}"} {
+		t.Run(name, func(t *testing.T) {
+			disk, kind, _ := strings.Cut(name, " ")
 			c := startCounters(t)
 			host, file := c.Hosts[0], home.Home(c.Hosts[0].Home).AgentDB()
-			c.Admin.Do("break", "counter", "main.serve", "--capture", "--hit-count", "2")
+			c.Admin.Do("break", "counter", "main.serve", kind, "--hit-count", "2")
 			<-c.send(0, "first", "")
 			c.awaitPasses(1)
 			agent := rig.Must(host.AgentPID(t.Context()))
@@ -156,8 +157,17 @@ func TestRebootSkipsNoNumber(t *testing.T) {
 			<-c.send(1, "third", "")
 			awaitHits(c.Admin, 1)
 			<-c.send(1, "fourth", "")
+			if disk == "kept" {
+				c.awaitPasses(5)
+			}
 			c.Admin.Do("clear", "--all")
-			if hits := awaitHits(c.Admin, 1); len(hits) != 1 || !slices.Contains(want, c.Admin.Print("word", "--hit", hits[0].ID)) {
+			wordOf := func(hit api.Hit) string {
+				if hit.Kind == api.HitLog {
+					return strconv.Quote(hit.Message)
+				}
+				return c.Admin.Print("word", "--hit", hit.ID)
+			}
+			if hits := awaitHits(c.Admin, 1); len(hits) != 1 || !slices.Contains(want, wordOf(hits[0])) {
 				t.Errorf("the hits are %+v, want only one of %s", hits, want)
 			}
 		})
