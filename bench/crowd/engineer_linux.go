@@ -137,10 +137,12 @@ func (e engineer) awaitHits(ctx context.Context, request api.HitsRequest, answer
 	}
 }
 
+var errAnothers = errors.New("it is of another request")
+
 func (a *attempt) checkOrder(ctx context.Context, lull *rpc.Client) error {
 	shown, err := insist(ctx, api.Eval, lull, api.EvalRequest{Scope: api.Scope{Hit: a.hit}, Expr: "parcel.Order"})
 	if err == nil && shown.Value != strconv.Itoa(a.order) {
-		return fmt.Errorf("it is of another request, with the order %s", shown.Value)
+		return fmt.Errorf("%w, with the order %s", errAnothers, shown.Value)
 	}
 	return err
 }

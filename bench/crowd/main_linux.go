@@ -12,7 +12,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
+	"fmt"
 	"log"
 	"os"
 	"os/signal"
@@ -96,7 +98,7 @@ func (o options) run(ctx context.Context, fleet *stage.Stage) error {
 	}
 	if fleet.IsRemote() {
 		r.print(os.Stdout, nil)
-		return fleet.LogPhase("the crowd", r.began, r.ended)
+		return errors.Join(fleet.LogPhase("the crowd", r.began, r.ended), r.failure())
 	}
 	verdict, err := fleet.Judge(ctx, r.began, r.ended)
 	if err != nil {
@@ -107,5 +109,19 @@ func (o options) run(ctx context.Context, fleet *stage.Stage) error {
 	if !verdict.Clean {
 		return stage.ErrNoticed
 	}
-	return r.trouble
+	return r.failure()
+}
+
+// failure says if the run is flawed, or a stored snapshot was lost or wrong.
+func (r *result) failure() error {
+	errs := []error{r.trouble}
+	if r.vanished > 0 {
+		errs = append(errs, fmt.Errorf("%d stored snapshots were lost", r.vanished))
+	}
+	for _, a := range r.attempts {
+		if errors.Is(a.flaw, errAnothers) {
+			errs = append(errs, fmt.Errorf("hit %s: %w", a.hit, a.flaw))
+		}
+	}
+	return errors.Join(errs...)
 }
