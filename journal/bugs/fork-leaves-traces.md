@@ -11,4 +11,8 @@ It also has its parent's mapped files until it first runs. An `exec` ends the th
 
 **Narrowed.** If the agent has `CAP_SYS_NICE`, the fork inherits a real-time priority and keeps it until it has dropped its files. How much that helps was not measured.
 
-**Test.** `TestAForkIsCollectedThoughItsParentHasRunAnotherProgram` in internal/inject/freeze shows the zombie, as an expected failure. The closed file is a race of microseconds, and has no test.
+The request that hit now waits up to 10 ms until the fork has dropped them. Other threads run on, so their race stays.
+
+**Fixed, if an agent runs.** At the exec stop, the agent gives the forks a second to be copied, kills any that are left, and has the process collect them. The new program starts that much later, and a snapshot that is not copied by then is lost and says so. `TestAnExecAfterASnapshotLeavesNoZombie` shows this.
+
+**Test.** With no agent, `TestAForkIsCollectedThoughItsParentHasRunAnotherProgram` in internal/inject/freeze shows the zombie, as an expected failure. The closed file is a race of microseconds, and has no test.

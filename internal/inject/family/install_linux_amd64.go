@@ -21,6 +21,7 @@ var errCodeChanged = errors.New("the program's code is not what its file has")
 // Enrol marks a process at its exec stop as one of a family. It changes nothing
 // that the program uses, so after a failure the program can still run.
 func (g *Gate) Enrol(t *tracee.Tracee, f Family) error {
+	collectForks(t)
 	f.Home = g.Home
 	record, err := json.Marshal(f)
 	if err != nil {
