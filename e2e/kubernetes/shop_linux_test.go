@@ -26,7 +26,7 @@ type workload struct {
 	Name                                string
 	Replicas                            int
 	Env, Labels, Node, Probe, Readiness string
-	Command                             string
+	Command, Memory                     string
 	Sidecar                             bool
 }
 
@@ -122,7 +122,7 @@ func enrolShop(c cluster) {
 		return fmt.Sprintf("{name: %s, value: 'http://%s/order'}", variable, service)
 	}
 	c.deploy("shop",
-		workload{Name: "pricing", Replicas: 2, Probe: "grpc: {port: 8081}"},
+		workload{Name: "pricing", Replicas: 2, Memory: "512Mi", Probe: "grpc: {port: 8081}"},
 		workload{Name: "api", Replicas: 2, Env: call("NEXT", "pricing"), Probe: httpProbe, Sidecar: true},
 		workload{Name: "front", Replicas: 2, Env: call("NEXT", "api"), Probe: "httpGet: {port: 8443, scheme: HTTPS, path: /healthz}"},
 		workload{Name: "by-tcp", Probe: "tcpSocket: {port: web}"},
