@@ -245,3 +245,23 @@ func TestADeposedLeaderLeavesItsStopToTheNext(t *testing.T) {
 		t.Errorf("the request went on after %v", stood)
 	}
 }
+
+func TestARevocationThatAnAgentBringsEndsBreakpoints(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	ada, file := c.Invite("ada", api.RoleDebug), c.saveBackup()
+	c.Admin.Do("revoke", "ada")
+	crashAgent(t, c.Hosts[0])
+	rig.Check(t, c.Coordinator.LoseDisk())
+	rig.Check(t, c.Coordinator.RestartWith("--restore", file))
+	c.awaitStatus("it is restored", func(s api.Status) bool { return s.Gap != "" })
+	ada.Refused("waits for h1", "status")
+	c.Admin.Do("forget", "h1") // though it will return
+	ada.Do("break", "counter", "main.serve", "--log", "by her old ticket", "--new-group")
+	c.Invite("bob", api.RoleDebug).Do("break", "counter", "main.serve", "--log", "by another's", "--new-group")
+	c.bringAgentsBack()
+	ada.Refused("was revoked", "status")
+	if got := c.logMessages(); !slices.Equal(got, []string{"by another's"}) {
+		t.Errorf("the breakpoints are %q", got)
+	}
+}

@@ -104,3 +104,14 @@ func (d *Daemon) RestartInPlaceOfTicket(options ...string) error {
 	}
 	return d.RestartWith(options...)
 }
+
+// UseBinary has the fleet's client, and each later start of a daemon, use another lull.
+func (f *Fleet) UseBinary(lull string) {
+	f.config.Lull, f.Binary = lull, lull
+	for _, d := range f.Coordinators {
+		d.Binary = lull
+	}
+	for _, host := range f.Hosts {
+		host.Binary = lull
+	}
+}

@@ -5,4 +5,4 @@
 - **Cause:** A ticket of three coordinators has all their addresses where that release reads one.
 - **Fix:** That release cannot be changed, and its tickets have no room for more. The changelog's steps now make new tickets with the older coordinator.
 - **Cost:** One more step.
-- **Test:** None in this repository. The steps were followed with both releases.
+- **Test:** `TestGoingBackKeepsHostsAndRevocations`, which `scripts/upgrade` runs.

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/raft"
-
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/base/store"
@@ -26,7 +24,7 @@ func (t *Term) probeDisk() {
 	for notify.Sleep(t.Ctx, diskPeriod); t.Ctx.Err() == nil; notify.Sleep(t.Ctx, diskPeriod) {
 		slow := time.AfterFunc(electionTimeout, func() { _ = t.propose(nil) }) // it fails only with the term
 		if draft, err := statefile.Begin(filepath.Dir(t.DB.Path())); err == nil {
-			_, _ = draft.Write([]byte{0}) // a full disk is for watchRoom
+			_, _ = draft.Write([]byte{0}) // a full disk shows in lackOfRoom
 			_ = errors.Join(draft.Sync(), draft.Close())
 		}
 		slow.Stop()
@@ -41,25 +39,6 @@ func (m *Member) lackOfRoom() string {
 		}
 	}
 	return ""
-}
-
-// watchRoom hands the lead to a member that has room, if this one has none. Its databases may have free pages for long after that.
-func (t *Term) watchRoom() {
-	m := t.member
-	for ; t.Ctx.Err() == nil; notify.Sleep(t.Ctx, diskPeriod) {
-		if m.lackOfRoom() == "" || m.isPaused() {
-			continue
-		}
-		for _, other := range t.Coordinators(t.Ctx) {
-			if other.Ready && !other.Leader && other.Disk == "" && m.lackOfRoom() != "" { // they may share a disk
-				slog.Warn("this coordinator's disk is full, so it hands the lead over", "to", other.Address)
-				_ = t.change(func() raft.Future { // or else it tries again
-					return t.raft.LeadershipTransferToServer(raft.ServerID(other.Address), raft.ServerAddress(other.Address))
-				})
-				break
-			}
-		}
-	}
 }
 
 // write stores a change for Raft, which cannot go on without it. So it tries until it succeeds or the member stops.

@@ -19,15 +19,15 @@ func (n *node) checkRoom() error {
 	return nil
 }
 
-func TestALeaderWithNoRoomHandsOverToOneThatHasSome(t *testing.T) {
+func TestTheLeaderNamesEachMemberThatHasNoRoom(t *testing.T) {
 	g := newGroup(t, 3, 0)
-	full, _ := g.leader()
+	leader, term := g.leader()
 	others := g.followers()
 	others[0].isFull.Store(true)
-	full.isFull.Store(true)
-	g.until("the one with room leads, and names the full one", func() bool {
-		leader, term := g.leader()
-		return leader == others[1] && slices.Contains(term.Coordinators(t.Context()), api.Coordinator{Address: full.address, Ready: true, Disk: "disk is full"})
+	leader.isFull.Store(true)
+	g.until("only one has room", func() bool {
+		roomy := slices.DeleteFunc(term.Coordinators(t.Context()), func(c api.Coordinator) bool { return c.Disk == "disk is full" })
+		return slices.Equal(roomy, []api.Coordinator{{Address: others[1].address, Ready: true}})
 	})
 }
 

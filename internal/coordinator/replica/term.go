@@ -103,7 +103,6 @@ func (m *Member) leadGroup(r *running, lead func(*Term) error) error {
 	slog.Info("this coordinator leads", "term", t.number)
 	defer slog.Info("this coordinator no longer leads", "term", t.number)
 	watching.Go(t.watchMembers)
-	watching.Go(t.watchRoom)
 	go t.probeDisk()
 	return t.serve(lead)
 }
