@@ -57,6 +57,12 @@ type (
 	Continue struct {
 		api.User
 		api.ContinueRequest
+		NamesStop bool // its Stop is the client's word, so it may be a repetition
+	}
+	// QuitStep is Continue for a user who has seen the fleet running. It ends only their step, with the hold that it began in.
+	QuitStep struct {
+		User string
+		Stop uint64
 	}
 	// Change asks whether a user may change variables, perhaps in a named hit.
 	Change struct {

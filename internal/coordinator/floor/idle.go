@@ -44,16 +44,13 @@ func (m *Machine) noteActive(user string) {
 	}
 }
 
-// yield leaves a notice even if the next hit is shown at once, so that the user's prompt or editor can say what happened.
 func (m *Machine) yield(e Yield) {
 	i := m.holdOf(e.User)
 	if i < 0 || m.step != nil {
 		return
 	}
-	notice := "the hold ended: " + e.Why
 	if i == 0 && m.current != nil {
-		m.yielded, notice = m.current.ID, notice+keepingNotice(m.current)
+		m.yielded = m.current.ID
 	}
 	m.dropAbsent(func(h hold) bool { return h.User == e.User }, e.Why)
-	m.notice = notice
 }

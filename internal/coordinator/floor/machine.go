@@ -53,6 +53,9 @@ type Machine struct {
 	unclaimed uint32                 // the last pause that was seen with no hold
 
 	beforeLapse lapseRescue
+	noticeLasts bool              // the notice is of a hold that was taken away, which a colleague's continue must not erase
+	lastRun     uint64            // the last stop after which some process may have run
+	continued   map[string]uint64 // the stop at which each user last ended their own hold
 
 	// These last for one Step.
 	now     time.Time
@@ -62,7 +65,7 @@ type Machine struct {
 // NewMachine counts from the time, which keeps a client from mistaking a new coordinator's state for the old one's.
 func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
 	start := uint64(now.UnixMicro())
-	return &Machine{holdLimit: holdLimit, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, rulings: map[string]uint32{}, withdrawn: map[hostapi.Start]bool{}}
+	return &Machine{holdLimit: holdLimit, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, lastRun: start, continued: map[string]uint64{}, rulings: map[string]uint32{}, withdrawn: map[hostapi.Start]bool{}}
 }
 
 // State is what everyone is shown.
@@ -91,8 +94,10 @@ func (m *Machine) isHeld() bool {
 var ErrOtherStop = rpc.Errorf(rpc.Conflict, "what you were last shown has ended, and the fleet is at another stop; look at that one first")
 
 // CheckStop fails if the fleet is at another stop than the one that a user was shown. Zero fits any.
+// A pause at no hit is still the same one after it has passed to another user.
 func (m *Machine) CheckStop(shown uint64) error {
-	if shown != 0 && shown != m.stop && len(m.holds) > 0 {
+	isSamePause := m.current == nil && m.lastRun < shown && shown < m.stop
+	if shown != 0 && shown != m.stop && !isSamePause && len(m.holds) > 0 {
 		return ErrOtherStop
 	}
 	return nil
@@ -126,6 +131,8 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.inPause(e)
 	case Continue:
 		m.proceed(e)
+	case QuitStep:
+		m.quitStep(e)
 	case Change:
 		m.mayChange(e)
 	case Changed:
@@ -167,6 +174,9 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 	m.endOvertakenStep()
 	m.advanceJobs()
 	m.suspendAllowances()
+	if s := m.step; s != nil && s.abandoned != "" { // last, since no Resume may follow a Stop
+		m.giveUpStep(FailStep{Step: s.id, Why: s.abandoned, Stop: true})
+	}
 	return m.effects
 }
 
@@ -208,7 +218,7 @@ func (m *Machine) Queues(breakpoint int) bool {
 func (m *Machine) clear() {
 	m.letGo("the pause ended", false)
 	m.pause, m.stopped, m.holds, m.current = 0, false, nil, nil
-	m.refused = nil
+	m.refused, m.lastRun = nil, m.stop
 	m.moves++
 	for _, j := range m.jobs {
 		if j.copies() || j.awaitsCopy {
@@ -236,13 +246,14 @@ func (m *Machine) inPause(e Stopped) {
 		m.pause = e.Pause
 	}
 	if len(m.holds) == 0 && m.isForUser(e.For) {
-		m.notice = ""
+		m.notice, m.noticeLasts = "", false
 		m.stop++
 	}
 	m.stopped = m.stopped || e.Confirmed
 	m.version++
 	switch cause := e.For.(type) {
 	case Hold:
+		m.returnSteppersHold()
 		m.hold(cause)
 		if m.step != nil && !m.step.running { // or its process would run alone in this hold
 			m.failStep(m.step.id, cause.User+" paused the fleet")
@@ -253,8 +264,10 @@ func (m *Machine) inPause(e Stopped) {
 	case Arrive:
 		m.arrive(cause)
 	case FailStep:
-		m.step.running = false
-		m.hold(Hold{Holder: m.step.by, Reason: "a step did not finish"})
+		m.returnSteppersHold()
+		if m.step.running = false; m.step.abandoned == "" {
+			m.hold(Hold{Holder: m.step.by, Reason: "a step did not finish"})
+		}
 		m.failStep(cause.Step, cause.Why)
 	}
 	m.emit(Granted{Pause: m.pause})
@@ -273,7 +286,7 @@ func (m *Machine) isForUser(cause Event) bool {
 
 func (m *Machine) hold(e Hold) {
 	expires := m.now.Add(cmp.Or(e.For, m.holdLimit))
-	if s := m.step; s != nil && s.by.User == e.User && e.For == 0 {
+	if s := m.step; s != nil && s.held.User == e.User && e.For == 0 {
 		expires = later(expires, s.held.expires())
 	}
 	i, reason := m.holdOf(e.User), "paused by hand"
@@ -283,9 +296,6 @@ func (m *Machine) hold(e Hold) {
 		}
 	} else {
 		i, m.holds = len(m.holds), append(m.holds, hold{User: e.User, since: m.stop})
-		if s := m.step; s != nil && s.held.User == e.User { // the fleet ran for their step
-			m.holds[i].claims = s.held.claims
-		}
 	}
 	m.holds[i] = m.holds[i].with(claim{session: e.Session, reason: cmp.Or(e.Reason, reason), expires: expires, chosen: e.For != 0})
 	m.holds[i].active = m.now
@@ -333,7 +343,9 @@ func (m *Machine) admit(hit *Hit) {
 		j.awaitsCopy, j.record = true, &record{at: hit}
 	case hit.Copy:
 		m.addJob(api.JobSnapshot, hit.Holder, hit).awaitsCopy = true
-	case !m.current.overtakes(hit):
+	case m.current.overtakes(hit):
+		m.takeIn(m.current, hit)
+	default:
 		m.queue = append(m.queue, hit)
 	}
 	m.emit(Audit{hit.Owner, "pause", "hit " + hit.ID})
@@ -382,11 +394,14 @@ func (m *Machine) proceed(e Continue) {
 		m.release(func(hold) bool { return true }, everyones)
 		m.emit(Audit{e.Name, "continue", everyones})
 	case !m.isHeld(): // a hit that nobody has seen yet must not be skipped
+		m.quitStep(QuitStep{e.Name, e.Stop})
 	case holdsIt:
 		if m.release(func(h hold) bool { return h.User == e.Name && h.since <= e.Stop }, "") {
+			m.continued[e.Name] = e.Stop
 			m.emit(Audit{e.Name, "continue", ""})
 		}
 	case e.Stop != m.stop: // that stop has ended, and the fleet is someone else's now
+	case e.NamesStop && m.continued[e.Name] == e.Stop: // it is a repetition
 	case e.Role.Includes(api.RoleAdmin):
 		m.release(func(hold) bool { return true }, everyones)
 		m.emit(Audit{e.Name, "continue", everyones})
@@ -450,15 +465,15 @@ func (m *Machine) release(match func(hold) bool, notice string) bool {
 	if !slices.ContainsFunc(m.holds, match) {
 		return false
 	}
-	if m.version++; m.current != nil && match(m.holds[0]) {
+	if m.version++; match(m.holds[0]) {
 		m.current = nil
 		m.stop++
 	}
 	if m.holds = slices.DeleteFunc(m.holds, match); m.current == nil && len(m.queue) > 0 {
 		m.showNext()
 	}
-	if len(m.holds) == 0 {
-		m.notice = notice
+	if notice != "" || len(m.holds) == 0 && !m.noticeLasts {
+		m.notice, m.noticeLasts = notice, notice != ""
 	}
 	return true
 }
@@ -515,8 +530,10 @@ func (m *Machine) endHarmfulPause(e Endangered) {
 func (m *Machine) evict(e Evict) {
 	m.dequeue(func(hit *Hit) bool { return e.Match(hit.Holder) })
 	if s := m.step; s != nil {
-		if s.held = s.held.without(e.Match); e.Match(s.by) || s.held.isUnclaimed() {
+		if s.held = s.held.without(e.Match); s.held.isUnclaimed() || e.Match(s.by) && !s.running {
 			m.failStep(s.id, e.Why)
+		} else if e.Match(s.by) {
+			s.abandoned = e.Why
 		}
 	}
 	m.evictJobs(e)

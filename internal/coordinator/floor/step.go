@@ -2,6 +2,7 @@ package floor
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -23,7 +24,9 @@ type step struct {
 	// These are for a user's step.
 	by      Holder
 	running bool // its user's pause has ended
-	held    hold // that it began in
+	held    hold // that it began in. While the fleet runs, that hold is only here.
+	// abandoned says why the client that began it has gone. The fleet stops again for the others who share the hold.
+	abandoned string
 }
 
 // runsAlone is false of a nil step.
@@ -99,11 +102,11 @@ func (m *Machine) beginStep(e BeginStep) {
 		m.refuseHeld(e.User)
 	default:
 		m.emit(Audit{e.User, string(e.Course.Kind), "from hit " + m.current.ID})
-		if h := m.holds[0]; h.User == e.User && e.Session != "" && h.expiryOf(e.Session).IsZero() { // the stop is this client's too
+		if h := m.holds[0]; h.User == e.User && h.expiryOf(e.Session).IsZero() { // the stop is this client's too
 			m.holds[0] = h.with(claim{session: e.Session, reason: h.reason(), expires: h.expires()})
 		}
 		m.step = m.startStep(m.current, e.Course, hostapi.StepLimit)
-		m.step.by, m.step.held = e.Holder, m.holds[0]
+		m.step.by, m.step.held, m.lastRun = e.Holder, m.holds[0], m.stop
 	}
 }
 
@@ -197,6 +200,11 @@ func (m *Machine) arrive(e Arrive) {
 		m.parkRecord(j, hit)
 		return
 	}
+	for _, other := range m.queue {
+		if hit.overtakes(other) {
+			m.takeIn(hit, other)
+		}
+	}
 	m.dequeue(hit.overtakes)
 	m.show(hit, s.held.claims)
 	m.endStep(StepEnded{Pause: m.pause})
@@ -205,6 +213,28 @@ func (m *Machine) arrive(e Arrive) {
 // overtakes reports whether h is the end of a step that has taken in another hit.
 func (h *Hit) overtakes(other *Hit) bool {
 	return h != nil && h.Kind == api.HitStep && h.At.Incarnation == other.At.Incarnation && h.Goroutine == other.Goroutine
+}
+
+// takeIn gives a colleague back the stop that a step has overtaken. The step has shown its own user's.
+func (m *Machine) takeIn(end, overtaken *Hit) {
+	if overtaken.Owner != end.Owner {
+		m.emit(LetGo{overtaken, "a step of " + end.Owner + "'s moved its request", true})
+	}
+}
+
+// returnSteppersHold gives a new pause to the user for whose step the fleet ran.
+func (m *Machine) returnSteppersHold() {
+	if s := m.step; s != nil && s.running {
+		s.held.since, s.held.active = m.stop, m.now
+		m.holds = slices.Insert(m.holds, 0, s.held)
+	}
+}
+
+func (m *Machine) quitStep(e QuitStep) {
+	if s := m.step; s != nil && s.running && s.held.User == e.User && s.held.since <= e.Stop && e.Stop <= m.stop {
+		m.failStep(s.id, e.User+" continued")
+		m.emit(Audit{e.User, "continue", ""})
+	}
 }
 
 // failStep leaves a pause that is still held as if it had been taken by hand.
@@ -229,7 +259,7 @@ func (m *Machine) endOvertakenStep() {
 	switch s := m.step; {
 	case s == nil:
 	case s.running && len(m.holds) > 0:
-		m.endStep(StepEnded{Failure: m.holds[0].User + " paused the fleet"})
+		m.endStep(StepEnded{Failure: m.holds[len(m.holds)-1].User + " paused the fleet"})
 	case !s.running && m.current != s.from:
 		m.endStep(StepEnded{Failure: errLostPause.Error()})
 	case s.needsFleet && len(m.holds) > 1:

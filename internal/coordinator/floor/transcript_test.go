@@ -101,7 +101,7 @@ func (s *stage) do(command string) {
 	case "pause":
 		s.send(Hold{Holder: who, For: must.Get(time.ParseDuration(cmp.Or(words[2], "0s")))})
 	case "continue":
-		s.send(Continue{user, api.ContinueRequest{Stop: cmp.Or(number, s.stop), Force: slices.Contains(words, "--force")}})
+		s.send(Continue{user, api.ContinueRequest{Stop: cmp.Or(number, s.stop), Force: slices.Contains(words, "--force")}, number != 0})
 	case "set":
 		s.send(Change{User: user, Hit: words[2]})
 	case "step":

@@ -233,7 +233,7 @@ func (f *Floor) AwaitRecord(ctx context.Context) {
 // AwaitStep returns how a step ended. It interrupts the step if ctx ends first.
 func (f *Floor) AwaitStep(ctx context.Context, s *Step) StepEnded {
 	_ = notify.Await(ctx, s.Ctx.Done())
-	f.Tell(FailStep{Step: s.Step, Why: "it was interrupted"}) // which does nothing to one that has ended
+	f.Tell(FailStep{Step: s.Step, Why: "it was interrupted", Stop: true}) // which does nothing to one that has ended
 	return s.ended
 }
 

@@ -123,9 +123,11 @@ func (c *Service) Resume(ctx context.Context, request api.ContinueRequest) (api.
 	}
 	before := c.Floor.State()
 	if before.State == api.Running && !request.Force && !request.Keep {
-		return before, nil // a hit that comes meanwhile must not be skipped
+		// A hit that comes meanwhile must not be skipped.
+		after := c.Floor.Tell(floor.QuitStep{User: who.Name, Stop: cmp.Or(request.Stop, before.Stop)}).State
+		return c.shown(after), nil
 	}
-	stop := cmp.Or(request.Stop, before.Stop)
+	stop, namesStop := cmp.Or(request.Stop, before.Stop), request.Stop != 0
 	if !request.Force { // with no number, that ends whichever stop there is by then
 		request.Stop = stop
 	}
@@ -137,7 +139,7 @@ func (c *Service) Resume(ctx context.Context, request api.ContinueRequest) (api.
 			return api.FleetState{}, err
 		}
 	}
-	outcome, err := c.Floor.Ask(floor.Continue{User: who.User, ContinueRequest: request}, nil)
+	outcome, err := c.Floor.Ask(floor.Continue{User: who.User, ContinueRequest: request, NamesStop: namesStop}, nil)
 	c.Clock.AwaitRunning(ctx, outcome.Resumed)
 	outcome.State.Kept, outcome.State.Hit = kept, c.Stacks.Fresh.Show(ctx, outcome.State.Hit)
 	return outcome.State, err
