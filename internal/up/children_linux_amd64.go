@@ -71,7 +71,7 @@ func (c *children) start(args []string, mark launch.Mark, attributes *syscall.Pr
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	defer mark.Wear()()
+	defer mark.Wear(&attributes.Env)()
 	pid, err := syscall.ForkExec(ownProgram(self), append([]string{self}, args...), attributes)
 	if err != nil {
 		return nil, fmt.Errorf("start %s %s: %w", self, args[0], err)

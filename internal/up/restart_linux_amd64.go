@@ -113,8 +113,10 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 		if err := errors.Join(check(process), s.checkOutput(process.Name)); err != nil {
 			return restarted, fmt.Errorf("%s was left as it is: %w", process.Name, err)
 		}
-		if s.isPaused(ctx, s.homeOf(process.Host)) {
-			return restarted, fmt.Errorf("the fleet is stopped, so %s could not shut down; continue first", process.Name)
+		for ; s.isPaused(ctx, s.homeOf(process.Host)); time.Sleep(pollPeriod) {
+			if len(restarted.Names) == 0 || ctx.Err() != nil {
+				return restarted, fmt.Errorf("the fleet is stopped, so %s could not shut down; continue first", process.Name)
+			}
 		}
 		s.sayf("restarting %s", process.Name)
 		programs := startedBy(s.homeOf(process.Host), services[process.Name], process.Name)

@@ -16,4 +16,4 @@ And a process that outlasted SIGKILL, as another user's does, was passed over in
 
 **Cost.** A restart also ends a service's workers in other process groups, unless `lull run` started them in another of the fleet's groups. In a fleet file's services, `ulimit -x` prints a number of 19 digits.
 
-**Left.** There is no mark if the hard limit on file locks is not unlimited, or if the service sets that limit itself. Only the record is then left to go by.
+**Left.** There is no mark if the service sets the limit on file locks itself. Only the record is then left to go by.
