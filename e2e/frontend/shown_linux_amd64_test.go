@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/google/go-dap"
+
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/fleettest"
 )
@@ -39,4 +41,23 @@ func TestAPipedPromptActsOnlyOnTheStopThatItShowed(t *testing.T) {
 	}
 	inOrder(t, enter("resume\nprint cents\nset cents = 20\nnext 2\nresume"), "// QUOTE", "14", "cents = 20", "Stepped", "Stepped")
 	equal(t, "the prices", first()+" "+second(), "43 21")
+}
+
+func TestTheConsoleTakesAFramesNumber(t *testing.T) {
+	d := startDepot(t, fleettest.Config{Hosts: 1})
+	e := d.openEditor()
+	d.stopAt(e, "SCALE", object{})
+	enter := func(line string) string {
+		return request[*dap.EvaluateResponse](e, "evaluate", object{"expression": line, "context": "repl"}).Body.Result
+	}
+	equal(t, "the caller's variable", enter("frame 1 print len(s.Counts)"), "12000")
+	inOrder(t, enter("up"), "main.ship")
+}
+
+func TestABreakpointsNumberBeginsAtOne(t *testing.T) {
+	s := startShop(t)
+	for _, command := range []string{"clear", "enable", "disable"} {
+		code, _, _ := s.try("", command, "--", "-1")
+		equal(t, "the exit code of "+command, code, 2)
+	}
 }

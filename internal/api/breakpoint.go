@@ -100,6 +100,8 @@ type Breakpoint struct {
 	Undecided int       `json:"undecided,omitempty"` // passes that are listed as HitUndecided, alone or in runs
 	Faults    []Fault   `json:"faults,omitempty"`
 	Warning   string    `json:"warning,omitempty"`
+	// InSession, in a list, says that the session which asks has set it.
+	InSession bool `json:"in_session,omitempty"`
 	// Passes is the count that HitCondition tests, as it was up to a second ago.
 	Passes int `json:"passes,omitempty"`
 }

@@ -238,11 +238,16 @@ func (c *Service) describeAll(intents hostapi.Registry[hostapi.Intent]) (api.Bre
 	return list, nil
 }
 
-func (c *Service) GetBreakpoints(_ context.Context, _ api.None) (api.BreakpointList, error) {
+func (c *Service) GetBreakpoints(ctx context.Context, _ api.None) (api.BreakpointList, error) {
 	c.ClearFinished()
 	intents := c.Orders.Get().Intents
 	spent := slices.DeleteFunc(intents.IDs(), func(id int) bool { return !intents.ByID[id].Spent })
-	return c.describeAll(intents.Without(spent...))
+	list, err := c.describeAll(intents.Without(spent...))
+	who := access.CallerOf(ctx).Holder()
+	for i, b := range list.Breakpoints {
+		list.Breakpoints[i].InSession = who.Session != "" && who == access.HolderOf(intents.ByID[b.ID])
+	}
+	return list, err
 }
 
 func (c *Service) Clear(ctx context.Context, request api.ClearRequest) (api.BreakpointList, error) {

@@ -42,7 +42,7 @@ func changing(cmd *cobra.Command, fill func(*invocation, *api.ChangeRequest) err
 
 func breakpointID(in *invocation) (int, error) {
 	id, err := strconv.Atoi(in.args[0])
-	if err != nil {
+	if err != nil || id < 1 {
 		return 0, usageError(in.cmd, "%q is not a breakpoint's number; `lull breakpoints` lists them", in.args[0])
 	}
 	return id, nil

@@ -33,6 +33,7 @@ type Session struct {
 	shown        []api.Hit // see Shows
 	followsStops atomic.Bool
 	debts        debts
+	settings     settings
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -55,8 +56,10 @@ func Open(ctx context.Context, c *rpc.Client) (*Session, error) {
 	changed, hits := make(chan struct{}, 1), make(chan api.Hit)
 	rejoined, stops := make(chan struct{}, 1), make(chan api.Hit, waitingStops)
 	s := &Session{Client: c, User: user, Changed: changed, Hits: hits, Rejoined: rejoined, debts: newDebts(past)}
+	s.settings = settings{confirmed: map[int]bool{}, doubtful: map[string]bool{}, hasDoubted: make(chan struct{}, 1)}
 	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.workers.Go(func() { s.watch(ctx, changed, rejoined) })
+	s.workers.Go(func() { s.clearStrays(ctx) })
 	s.workers.Go(func() { s.awaitOver(ctx, stops, hits) })
 	s.workers.Go(func() { s.follow(ctx, past, hits, stops) })
 	return s, nil

@@ -162,7 +162,7 @@ func (a *adapter) arm(ctx context.Context, spec api.BreakpointSpec) *breakpoint 
 	if a.watchClosely(spec); spec.Stops() {
 		a.warnOfPause(ctx)
 	}
-	set, err := api.Break.Call(ctx, a.session.Client, spec)
+	set, err := a.session.Break(ctx, spec)
 	if err != nil {
 		b.view.Message = render.Escape(err.Error())
 	} else {

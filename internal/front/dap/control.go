@@ -115,6 +115,10 @@ func (s *stop) describe(armed []*breakpoint) protocol.StoppedEventBody {
 func (a *adapter) resume(ctx context.Context, _ anything) (any, error) {
 	if a.inSnapshot() {
 		a.continueInSnapshot(ctx)
+	} else if a.stepping != nil { // which then fails, and says why
+		if _, err := api.Continue.Call(ctx, a.session.Client, api.ContinueRequest{Stop: a.stepping.from.Load()}); err != nil {
+			return nil, err
+		}
 	} else if a.stop != nil {
 		if _, err := api.Continue.Call(ctx, a.session.Client, api.ContinueRequest{Stop: a.stop.state.Stop}); err != nil {
 			return nil, err

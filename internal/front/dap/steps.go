@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	protocol "github.com/google/go-dap"
 
@@ -16,6 +17,7 @@ import (
 type stepping struct {
 	result chan error
 	cancel context.CancelFunc
+	from   atomic.Uint64 // the stop at which the present step began
 }
 
 // stepArguments are those of next, stepIn and stepOut.
@@ -55,12 +57,14 @@ func (a *adapter) beginSteps(ctx context.Context, request api.StepRequest, count
 	request.Stop = a.stop.state.Stop
 	ctx, cancel := context.WithCancel(ctx)
 	result, c := make(chan error, 1), a.session.Client
-	a.stop, a.stepping = nil, &stepping{result, cancel}
+	steps, oldNotice := &stepping{result: result, cancel: cancel}, a.stop.state.Notice
+	steps.from.Store(request.Stop)
+	a.stop, a.stepping = nil, steps
 	go func() {
 		defer cancel()
 		var notice error
 		err := client.Step(ctx, c, request, count, func(state api.FleetState) {
-			if state.Notice != "" {
+			if steps.from.Store(state.Stop); state.Notice != "" && state.Notice != oldNotice {
 				notice = errors.New(state.Notice)
 			}
 		})

@@ -13,14 +13,18 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/render"
+	"lull.example/lull/internal/hitcount"
 )
 
 // A breakpoint keeps its number for the client, though the fleet's may be replaced.
 type breakpoint struct {
 	breakpointView
-	place    api.BreakpointSpec // with no options
-	fleetIDs []int              // the last is the present one
-	isEnding bool               // it has taken its snapshot, though the fleet may still list it
+	place         api.BreakpointSpec // with no options
+	fleetIDs      []int              // the last is the present one
+	isEnding      bool               // it has had its one hit, though the fleet may still list it
+	isForOneHit   bool               // the present one takes a snapshot, or counts only up to the next hit
+	earlierPasses uint64             // before the present one
+	hasChanged    bool
 }
 
 // A breakpointView is Delve's Breakpoint. It has no address, since each build has its own.
@@ -35,7 +39,7 @@ type breakpointView struct {
 	Stacktrace     int      `json:"stacktrace"`
 	Variables      []string `json:"variables,omitempty"`
 	CustomCommands []string `json:"customCommands,omitempty"`
-	TotalHitCount  int      `json:"totalHitCount"`
+	TotalHitCount  uint64   `json:"totalHitCount"`
 	Disabled       bool     `json:"disabled"`
 
 	Cond, HitCond        string
@@ -124,7 +128,7 @@ func (s *session) createBreakpoint(ctx context.Context, in struct {
 	if view.Name != "" && slices.ContainsFunc(s.breakpoints, func(b *breakpoint) bool { return b.Name == view.Name }) {
 		return nil, fmt.Errorf("a breakpoint is named %s already", view.Name)
 	}
-	view.ID = s.lastID + 1
+	view.ID, view.TotalHitCount = s.lastID+1, 0
 	b := &breakpoint{place: s.placeOf(location)}
 	err := s.arm(ctx, b, view)
 	if err != nil {
@@ -154,10 +158,20 @@ func (s *session) arm(ctx context.Context, b *breakpoint, view breakpointView) e
 	spec := b.place
 	spec.Condition, spec.HitCondition, spec.Disabled = view.Cond, view.HitCond, view.Disabled
 	spec.Log, spec.Snapshot = view.message(), s.Snapshot && !view.Tracepoint
+	test, err := hitcount.Parse(view.HitCond, 0)
+	if err != nil {
+		return err
+	}
+	isForOneHit := false
+	if _, mayHit := test.After(view.TotalHitCount); !mayHit {
+		spec.Disabled = true
+	} else if view.TotalHitCount > 0 {
+		spec.HitCondition, isForOneHit = test.Rest(view.TotalHitCount)
+	}
 	if spec.Stops() {
 		s.Log.Findings(client.PauseWarnings(ctx, s.rpc))
 	}
-	set, err := api.Break.Call(ctx, s.rpc, spec)
+	set, err := s.fleet.Break(ctx, spec)
 	if err != nil {
 		return err
 	}
@@ -167,6 +181,7 @@ func (s *session) arm(ctx context.Context, b *breakpoint, view breakpointView) e
 	s.learnPath(set)
 	view.File, view.Line, view.FunctionName = cmp.Or(view.File, s.localPath(set.File)), cmp.Or(view.Line, set.Line), set.Function
 	b.breakpointView, b.fleetIDs, b.isEnding = view, append(b.fleetIDs, set.ID), false
+	b.earlierPasses, b.isForOneHit = view.TotalHitCount, isForOneHit || spec.Snapshot
 	return nil
 }
 
@@ -177,12 +192,16 @@ func (s *session) rearm(ctx context.Context) error {
 		return err
 	}
 	for _, b := range s.breakpoints {
-		isSpent := b.HitCond != "" && b.TotalHitCount > 0
+		_, mayHit := b.test().After(b.TotalHitCount)
 		isListed := slices.ContainsFunc(list.Breakpoints, func(set api.Breakpoint) bool { return set.ID == b.fleetID() })
-		if isSpent || isListed && !b.isEnding {
+		if !mayHit || isListed && !b.isEnding {
 			continue
 		}
+		old := b.fleetID()
 		err := s.arm(ctx, b, b.breakpointView)
+		if err == nil && isListed && !s.Snapshot { // a snapshot's ends by itself
+			err = s.disarm(ctx, old)
+		}
 		if err != nil { // which must not keep the fleet paused
 			s.Log.Warnf("Breakpoint %d has ended, and cannot be set again: %v", b.ID, err)
 		}
@@ -191,6 +210,14 @@ func (s *session) rearm(ctx context.Context) error {
 }
 
 func (s *session) change(ctx context.Context, b *breakpoint, view breakpointView) error {
+	err := s.changeInFleet(ctx, b, view)
+	if b.hasChanged = true; err == nil {
+		_, _ = s.nextState(ctx) // or else the next continue does that
+	}
+	return err
+}
+
+func (s *session) changeInFleet(ctx context.Context, b *breakpoint, view breakpointView) (err error) {
 	view.File, view.Line, view.FunctionName, view.TotalHitCount = b.File, b.Line, b.FunctionName, b.TotalHitCount
 	old := b.fleetID()
 	if view.HitCond == b.HitCond && !view.HitCondPerG && view.message() == b.message() {
@@ -202,7 +229,9 @@ func (s *session) change(ctx context.Context, b *breakpoint, view breakpointView
 			return err
 		}
 	}
-	err := s.arm(ctx, b, view)
+	if view.TotalHitCount, err = s.passesOf(ctx, b); err == nil {
+		err = s.arm(ctx, b, view)
+	}
 	if err != nil {
 		return err
 	}
@@ -244,6 +273,8 @@ func (s *session) clearBreakpoint(ctx context.Context, in reference) (any, error
 		return nil, err
 	}
 	s.breakpoints = slices.DeleteFunc(s.breakpoints, func(other *breakpoint) bool { return other == b })
+	s.cleared = append(s.cleared, b.fleetIDs...)
+	_, _ = s.nextState(ctx) // or else the next continue does that
 	return object{"Breakpoint": b.breakpointView}, nil
 }
 
@@ -283,7 +314,7 @@ func (s *session) infoFor(ctx context.Context, b *breakpoint) object {
 	for _, expr := range b.Variables {
 		named = append(named, api.Variable{Name: expr, Expr: expr})
 	}
-	info["variables"] = s.readAll(ctx, api.Scope{Hit: s.stop.hit}, named, usualLoad)
+	info["variables"] = s.readAll(ctx, s.stop.scope(), named, usualLoad)
 	err := errors.Join(errs[:]...)
 	if err != nil {
 		s.Log.Error("lull: ", err)

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
@@ -150,11 +152,15 @@ func (s *session) resume(ctx context.Context) (state, error) {
 	if err == nil && s.stop != nil && s.stop.number != 0 {
 		_, err = api.Continue.Call(ctx, s.rpc, api.ContinueRequest{Stop: s.stop.number})
 	}
-	for err == nil {
+	for hasAllTraces := false; err == nil; {
 		s.stop = nil
-		fleet, failure := s.fleet.State(ctx)
+		fleet, failure := s.nextState(ctx)
+		var traced <-chan time.Time
 		if s.fleet.Holds(fleet) {
-			return s.arrive(ctx, fleet)
+			if hasAllTraces || !s.hasTracepoint() {
+				return s.arrive(ctx, fleet)
+			}
+			traced = time.After(traceDelay)
 		}
 		if failure != nil && rpc.CodeOf(failure) != rpc.Unavailable {
 			return state{}, failure
@@ -164,6 +170,7 @@ func (s *session) resume(ctx context.Context) (state, error) {
 		s.unlocked(func() {
 			select {
 			case <-s.fleet.Changed:
+			case _, hasAllTraces = <-traced:
 			case _, hasRejoined = <-s.fleet.Rejoined:
 			case hit = <-s.fleet.Hits:
 			case <-ctx.Done():
@@ -174,11 +181,14 @@ func (s *session) resume(ctx context.Context) (state, error) {
 		switch {
 		case hasRejoined:
 			err = s.rearm(ctx)
-		case b == nil || !s.fleet.Tells(hit):
+		case !s.fleet.Tells(hit):
+		case b == nil:
+			if slices.Contains(s.cleared, hit.Breakpoint) {
+				s.Log.Hit(hit)
+			}
 		case hit.Kind == api.HitLog:
 			return s.traced(b, hit), nil
 		case hit.Kind == api.HitSnapshot && !hit.LetGo:
-			b.isEnding = hit.Breakpoint == b.fleetID()
 			return s.arrive(ctx, api.FleetState{Hit: &hit})
 		default:
 			s.Log.Hit(hit)
@@ -196,16 +206,21 @@ func (s *session) step(ctx context.Context, kind api.StepKind) (_ state, err err
 	case s.stop.hit == "" || s.stop.selected.ID != s.stop.thread.GoroutineID:
 		return state{}, errors.New("only the goroutine that has hit a breakpoint can be stepped")
 	}
+	if err := s.checkStop(ctx); err != nil {
+		return state{}, err
+	}
 	var fleet api.FleetState
-	s.unlocked(func() { fleet, err = api.Step.Call(ctx, s.rpc, api.StepRequest{Kind: kind}) })
+	request := api.StepRequest{Kind: kind, Stop: s.stop.number}
+	s.unlocked(func() { fleet, err = api.Step.Call(ctx, s.rpc, request) })
 	if err != nil {
+		s.followFailedStep(ctx)
 		return state{}, err
 	}
 	s.stop = nil
 	if s.fleet.Holds(fleet) {
 		_, err = s.arrive(ctx, fleet)
 	}
-	if err == nil && (fleet.Notice != "" || s.stop == nil) {
+	if err == nil && s.stop == nil {
 		err = errors.New(cmp.Or(fleet.Notice, "the fleet has gone on"))
 	}
 	return s.state(), err
@@ -227,7 +242,7 @@ func (s *session) halt(ctx context.Context) (state, error) {
 // arrive makes a stop of the fleet's, or a snapshot's hit, the one that the client reads.
 func (s *session) arrive(ctx context.Context, fleet api.FleetState) (state, error) {
 	s.stop = &stop{number: fleet.Stop, stacks: map[int64]stack{}, thread: thread{ID: threadID}}
-	hit := fleet.Hit
+	hit := s.ownHit(fleet)
 	if hit == nil {
 		return s.pickGoroutine(ctx)
 	}
@@ -243,7 +258,7 @@ func (s *session) arrive(ctx context.Context, fleet api.FleetState) (state, erro
 	}
 	b := s.breakpointOf(*hit)
 	if b != nil && hit.Kind != api.HitStep {
-		b.TotalHitCount++
+		b.countHit(*hit)
 		s.stop.thread.Breakpoint, s.stop.thread.BreakpointInfo = new(b.breakpointView), s.infoFor(ctx, b)
 	}
 	return s.state(), nil
@@ -255,9 +270,15 @@ func (s *session) threadAt(hit api.Hit) thread {
 
 // traced shows a logpoint's hit as a stop at a tracepoint, from which clients continue by themselves.
 func (s *session) traced(b *breakpoint, hit api.Hit) state {
-	b.TotalHitCount++
+	b.countHit(hit)
+	message := api.Variable{Name: hit.Process, Value: hit.Message, Inferred: hit.Inferred}
+	if hit.Message == "" && hit.Note != "" {
+		message.Value, message.Unavailable = hit.Note, true
+	} else if hit.Note != "" || hit.Warning != "" {
+		s.Log.Hit(hit)
+	}
 	t := s.threadAt(hit)
 	t.Breakpoint = new(b.breakpointView)
-	t.BreakpointInfo = object{"variables": []variable{asLine(api.Variable{Name: hit.Process, Value: hit.Message, Inferred: hit.Inferred})}}
+	t.BreakpointInfo = object{"variables": []variable{asLine(message)}}
 	return stateAt(t)
 }

@@ -69,6 +69,7 @@ type session struct {
 	mu          sync.Mutex // guards the rest
 	stop        *stop      // nil while the client has nothing to read
 	breakpoints []*breakpoint
+	cleared     []int // the fleet's numbers of those that are gone, whose hits may yet come
 	lastID      int
 	paths       client.Paths
 	localPaths  map[string]string // what paths has given for each file
@@ -101,6 +102,7 @@ func (server Server) serveClient(ctx context.Context, conn net.Conn) error {
 	}
 	s := &session{Server: server, fleet: fleet, rpc: fleet.Client, paths: client.Paths{Dir: "."}, localPaths: map[string]string{}, compared: map[string]bool{}}
 	s.Snapshot = s.Snapshot || !fleet.User.Role.Includes(api.RoleDebug)
+	fleet.FollowStops()
 	hasDetached, err := s.serve(ctx, conn)
 	if hasDetached {
 		fleet.Close()

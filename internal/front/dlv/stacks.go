@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/render"
 )
@@ -62,7 +63,7 @@ func (s *session) stackOf(ctx context.Context, goroutine int64) (stack, error) {
 	if isKnown {
 		return known, nil
 	}
-	scope := api.Scope{Hit: s.stop.hit}
+	scope := s.stop.scope()
 	if scope.Hit == "" || goroutine != s.stop.thread.GoroutineID {
 		scope.Process, scope.Goroutine = s.stop.process, goroutine
 	}
@@ -120,6 +121,9 @@ func (s *session) frames(ctx context.Context, in stackRequest) ([]stackframe, er
 			frame.Arguments, err = s.variables(ctx, request, true)
 			if err == nil {
 				frame.Locals, err = s.variables(ctx, request, false)
+			}
+			if err != nil && rpc.CodeOf(err) != rpc.Unavailable { // such as a sender's, which has moved on
+				frame.Err, err = render.Escape(err.Error()), nil
 			}
 		}
 		frames = append(frames, frame)

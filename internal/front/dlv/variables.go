@@ -157,5 +157,5 @@ func (s *session) listPackageVars(ctx context.Context, in symbolsRequest) (any, 
 	for _, name := range names {
 		globals = append(globals, api.Variable{Name: name, Expr: client.GlobalExpr(name)})
 	}
-	return object{"Variables": s.readAll(ctx, api.Scope{Hit: s.stop.hit, Process: s.stop.process}, globals, in.Cfg)}, err
+	return object{"Variables": s.readAll(ctx, api.Scope{Stop: s.stop.number, Hit: s.stop.hit, Process: s.stop.process}, globals, in.Cfg)}, err
 }

@@ -2,20 +2,12 @@ package mcp
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/front/client"
 )
-
-const usualWait, longestWait = 30, 600 // seconds
-
-// longestStopping bounds the wait for a stop that is listed, since it may also be over already.
-const longestStopping = 10 * time.Second
 
 type breakInput struct {
 	Group     string `json:"group" jsonschema:"a group that status lists, or * for each that has the location"`
@@ -59,28 +51,12 @@ func (a *agent) addBreakpointTools() {
 		return show(u, api.GetBreakpoints, api.None{}, func(list api.BreakpointList) { u.out.Breakpoints(list.Breakpoints) })
 	})
 	addTool(a, "clear_breakpoint", changes, "Remove a breakpoint that set_breakpoint has set.", func(u use, in breakpointInput) error {
-		_, err := a.cursorOf(in.Breakpoint)
+		_, err := a.followerOf(in.Breakpoint)
 		if err != nil {
 			return err
 		}
 		return show(u, api.Clear, api.ClearRequest{ID: in.Breakpoint}, func(list api.BreakpointList) { u.out.Cleared(list.Breakpoints) })
 	})
-}
-
-func (a *agent) addHoldingTools() {
-	addTool(a, "step", changes, "Run the stopped request to its next line, into a call, or out of one. The fleet stops again there.", func(u use, in stepInput) error {
-		return show(u, api.Step, api.StepRequest{Kind: api.StepKind(in.Kind)}, u.writeState)
-	})
-	addTool(a, "continue", changes, "End the stop. Do this as soon as you can, since the whole fleet waits.", func(u use, _ struct{}) error {
-		return show(u, api.Continue, api.ContinueRequest{}, u.writeState)
-	})
-}
-
-func (u use) writeState(state api.FleetState) {
-	u.out.State(state)
-	if state.Hit != nil {
-		u.out.Linef("Read this stop as hit %s.", state.Hit.ID)
-	}
 }
 
 func (a *agent) setBreakpoint(u use, in breakInput) error {
@@ -104,56 +80,10 @@ func (a *agent) setBreakpoint(u use, in breakInput) error {
 		return errors.New("the user has not allowed you to hold the fleet; take a snapshot, which reads like a stop")
 	}
 	client.Locate(&spec)
-	return show(u, api.Break, spec, func(set api.Breakpoint) {
-		a.cursors.Store(set.ID, api.Cursor{})
+	set, err := u.session.Break(u.ctx, spec)
+	if err == nil {
+		a.followers.Store(set.ID, &follower{seen: map[string]bool{}})
 		u.out.Breakpoint(set)
-	})
-}
-
-// cursorOf fails for a breakpoint that is not the agent's, which an administrator's ticket would otherwise let it clear.
-func (a *agent) cursorOf(breakpoint int) (api.Cursor, error) {
-	cursor, isOwn := a.cursors.Load(breakpoint)
-	if !isOwn {
-		return api.Cursor{}, fmt.Errorf("you have not set a breakpoint %d", breakpoint)
-	}
-	return cursor.(api.Cursor), nil
-}
-
-func (a *agent) waitForHit(u use, in waitInput) error {
-	if in.Seconds < 0 || in.Seconds > longestWait {
-		return fmt.Errorf("seconds is from 1 to %d", longestWait)
-	}
-	seconds := cmp.Or(in.Seconds, usualWait)
-	ctx, cancel := context.WithTimeout(u.ctx, time.Duration(seconds)*time.Second)
-	defer cancel()
-	cursor, err := a.cursorOf(in.Breakpoint)
-	list := api.HitList{Next: cursor}
-	for err == nil && len(list.Hits) == 0 {
-		list, err = api.GetHits.Call(ctx, u.fleet, api.HitsRequest{After: list.Next, Breakpoint: in.Breakpoint, Undecided: true, Wait: true})
-	}
-	switch {
-	case err == nil:
-		a.cursors.Store(in.Breakpoint, list.Next)
-		u.writeHits(list)
-		u.awaitStop(list.Hits)
-	case ctx.Err() != nil:
-		u.out.Linef("No new hit in %d s. Send a request that reaches it, or see whether list_breakpoints still has it.", seconds)
-		return nil
 	}
 	return err
-}
-
-// awaitStop waits until a stop can be stepped. It is listed sooner, before every host has stopped.
-func (u use) awaitStop(hits []api.Hit) {
-	if !slices.ContainsFunc(hits, func(hit api.Hit) bool { return hit.Kind == api.HitStop && !hit.LetGo }) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(u.ctx, longestStopping)
-	defer cancel()
-	state, err := api.Wait.Call(ctx, u.fleet, api.None{})
-	if err != nil {
-		u.out.Linef("The fleet is not stopped now.")
-		return
-	}
-	u.writeState(state)
 }

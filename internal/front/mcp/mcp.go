@@ -8,6 +8,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -36,8 +37,9 @@ type Config struct {
 // An agent's tools may be called from several goroutines.
 type agent struct {
 	Config
-	server  *sdk.Server
-	cursors sync.Map // of api.Cursor, by each breakpoint that the agent has set: how far it has been told of its hits
+	server    *sdk.Server
+	followers sync.Map      // of *follower, by each breakpoint that the agent has set
+	shownStop atomic.Uint64 // the last that the agent was told of, or zero
 
 	mu      sync.Mutex
 	session *client.Session // nil until a tool needs it, so that the fleet may start after the agent does
@@ -46,6 +48,7 @@ type agent struct {
 // Serve serves one agent, until its input or ctx ends.
 func Serve(ctx context.Context, config Config, in io.ReadCloser, out io.WriteCloser) error {
 	a := &agent{Config: config, server: sdk.NewServer(&sdk.Implementation{Name: "lull", Version: config.Version}, &sdk.ServerOptions{Instructions: instructions})}
+	a.server.AddReceivingMiddleware(endingWith(ctx), tidyErrors)
 	a.addReadingTools()
 	a.addBreakpointTools()
 	if config.AllowHolds {
@@ -63,7 +66,34 @@ func Serve(ctx context.Context, config Config, in io.ReadCloser, out io.WriteClo
 	return err
 }
 
-func (a *agent) connect(ctx context.Context) (*rpc.Client, error) {
+// endingWith cancels the calls that are under way when the server's context ends, since the server waits for them.
+func endingWith(serving context.Context) sdk.Middleware {
+	return func(next sdk.MethodHandler) sdk.MethodHandler {
+		return func(ctx context.Context, method string, request sdk.Request) (sdk.Result, error) {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			defer context.AfterFunc(serving, cancel)()
+			return next(ctx, method, request)
+		}
+	}
+}
+
+// tidyErrors escapes and shortens each tool's error, which may repeat a service's text or a long argument.
+func tidyErrors(next sdk.MethodHandler) sdk.MethodHandler {
+	return func(ctx context.Context, method string, request sdk.Request) (sdk.Result, error) {
+		result, err := next(ctx, method, request)
+		if answer, _ := result.(*sdk.CallToolResult); answer != nil && answer.IsError {
+			for _, content := range answer.Content {
+				if text, isText := content.(*sdk.TextContent); isText {
+					text.Text = shorten(render.Escape(text.Text))
+				}
+			}
+		}
+		return result, err
+	}
+}
+
+func (a *agent) connect(ctx context.Context) (*client.Session, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.session == nil {
@@ -75,14 +105,15 @@ func (a *agent) connect(ctx context.Context) (*rpc.Client, error) {
 			return nil, err
 		}
 	}
-	return a.session.Client, nil
+	return a.session, nil
 }
 
 // A use is one call of a tool.
 type use struct {
-	ctx   context.Context
-	fleet *rpc.Client
-	out   *render.Printer
+	ctx     context.Context
+	session *client.Session
+	fleet   *rpc.Client
+	out     *render.Printer
 }
 
 // show makes a call and writes its reply.
@@ -106,9 +137,9 @@ func addTool[In any](a *agent, name string, does effect, description string, run
 	tool := &sdk.Tool{Name: name, Description: description, Annotations: &sdk.ToolAnnotations{ReadOnlyHint: does == reads, DestructiveHint: new(false)}}
 	sdk.AddTool(a.server, tool, func(ctx context.Context, _ *sdk.CallToolRequest, in In) (*sdk.CallToolResult, any, error) {
 		var text strings.Builder
-		fleet, err := a.connect(ctx)
+		session, err := a.connect(ctx)
 		if err == nil {
-			err = run(use{ctx, fleet, render.New(&text, false)}, in)
+			err = run(use{ctx, session, session.Client, render.New(&text, false)}, in)
 		}
 		if err != nil {
 			return nil, nil, client.Advise(err)

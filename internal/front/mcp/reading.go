@@ -2,7 +2,6 @@ package mcp
 
 import (
 	"cmp"
-	"slices"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/front/client"
@@ -97,23 +96,6 @@ func (a *agent) addReadingTools() {
 	addTool(a, "goroutines", reads, "List goroutines, merged by equal stacks, the rarest first.", func(u use, in goroutinesInput) error {
 		return show(u, api.GetGoroutines, api.GoroutinesRequest{Hit: in.Hit, Process: in.Process, Group: in.Group}, func(list api.GoroutineList) { u.out.Goroutines(list, false) })
 	})
-}
-
-func listHits(u use, in hitsInput) error {
-	request := api.HitsRequest{Back: true, Latest: cmp.Or(in.Last, usualHits), Breakpoint: in.Breakpoint, Mine: in.Mine, Undecided: true}
-	return show(u, api.GetHits, request, func(list api.HitList) {
-		slices.Reverse(list.Hits)
-		u.writeHits(list)
-	})
-}
-
-func (u use) writeHits(list api.HitList) {
-	u.out.Hits(list.Hits)
-	for _, note := range append(list.Notes, list.Incomplete) {
-		if note != "" {
-			u.out.Linef("Note: %s.", note)
-		}
-	}
 }
 
 func showSource(u use, in frameInput) error {

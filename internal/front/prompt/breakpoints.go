@@ -49,7 +49,7 @@ func (p *prompt) setBreakpoint(ctx context.Context, args string, spec api.Breakp
 	if spec.Stops() {
 		p.out.Findings(client.PauseWarnings(ctx, p.rpc))
 	}
-	b, err := api.Break.Call(ctx, p.rpc, spec)
+	b, err := p.session.Break(ctx, spec)
 	if err == nil {
 		p.showNew(b)
 	} else if len(words) == 1 && p.isGroup(ctx, words[0]) {

@@ -1,0 +1,123 @@
+package frontend
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	delve "github.com/go-delve/delve/service/api"
+	"github.com/go-delve/delve/service/rpc2"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+)
+
+// A delver is Delve's client, connected to `lull dlv`.
+type delver struct {
+	*rpc2.RPCClient
+	t testing.TB
+}
+
+func (u user) connectDelve(group string) delver {
+	return delver{rpc2.NewClient("127.0.0.1:" + u.listenAs("dlv", "--group", group)), u.T}
+}
+
+// value returns an expression's value, or the text of the error.
+func (d delver) value(expr string) string {
+	v, err := d.EvalVariable(delve.EvalScope{GoroutineID: -1}, expr, delve.LoadConfig{MaxStringLen: 64})
+	if err != nil {
+		return err.Error()
+	}
+	return v.Value
+}
+
+// continueOnce does not go on from a tracepoint by itself, as Continue does.
+func (d delver) continueOnce() *delve.Thread {
+	var out rpc2.CommandOut
+	rig.Check(d.t, d.CallAPI("Command", delve.DebuggerCommand{Name: delve.Continue}, &out))
+	return out.State.CurrentThread
+}
+
+func TestDelvesClientActsOnlyOnTheStopThatItWasShown(t *testing.T) {
+	s := startShop(t)
+	d := s.connectDelve("pricing")
+	rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
+	first := s.order(6)
+	d.continueOnce()
+	second := s.replaceStop(2)
+	_, err := d.Next()
+	inOrder(t, fmt.Sprint(err, d.value("cents"), d.SetVariable(delve.EvalScope{GoroutineID: -1}, "cents", "1", 0)), "has ended", "has ended", "has ended")
+	equal(t, "the next stop", fmt.Sprint(d.continueOnce().Line, d.value("cents")), fmt.Sprint(quoteLine, "14"))
+	s.Finish()
+	equal(t, "the prices", first()+" "+second(), "43 15")
+}
+
+func TestDelvesHaltIsNoColleaguesStop(t *testing.T) {
+	s := startShop(t)
+	bob, d := s.invite("bob", "debug"), s.connectDelve("checkout")
+	bob.Do("break", "pricing", quoteLocation)
+	s.order(1)
+	bob.Wait()
+	rig.Must(d.Halt())
+	bob.Finish()
+	equal(t, "the process that is shown", d.value("main.role"), "checkout")
+}
+
+func TestDelvesConditionHoldsForAStopThatCameBeforeIt(t *testing.T) {
+	s := startShop(t)
+	d := s.connectDelve("pricing")
+	set := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
+	early := s.order(1)
+	s.Wait()
+	set.Cond = "quantity == 2"
+	rig.Check(t, d.AmendBreakpoint(set))
+	equal(t, "the fleet's state", s.status().State, api.Running)
+	equal(t, "the price", early(), "8")
+	s.order(2)
+	d.continueOnce()
+	equal(t, "the quantity", d.value("quantity"), "2")
+}
+
+func TestDelvesHitCountsGoByAllOfABreakpointsPasses(t *testing.T) {
+	for _, role := range []string{"debug", "snapshot"} {
+		t.Run(role, func(t *testing.T) {
+			s := startShop(t)
+			d := s.invite("ann", role).connectDelve("pricing")
+			set, sent := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine})), 0
+			for _, round := range []struct {
+				test string
+				pass int
+			}{{"", 1}, {"== 3", 3}, {"% 2", 4}, {"% 2", 6}, {"% 2", 8}} {
+				if set.HitCond != round.test {
+					set.HitCond = round.test
+					rig.Check(t, d.AmendBreakpoint(set))
+				}
+				waiting := d.Continue()
+				rig.Until(t, "the command runs", func() bool { return rig.Must(d.GetStateNonBlocking()).Running })
+				rig.Until(t, "a breakpoint waits", func() bool {
+					all := rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints
+					return len(all) == 1 && all[0].Armed > 0 && (all[0].Hits == 0 || round.pass == 8 && role == "debug") && s.status().State == api.Running
+				})
+				for sent++; sent < round.pass; sent++ {
+					s.order(sent)()
+				}
+				s.order(sent)
+				at := <-waiting
+				rig.Check(t, at.Err)
+				equal(t, "the stop", fmt.Sprint(d.value("quantity"), " ", at.CurrentThread.Breakpoint.TotalHitCount), fmt.Sprint(sent, sent))
+			}
+		})
+	}
+}
+
+func TestDelvesClientGetsATraceBeforeTheStopThatFollowsIt(t *testing.T) {
+	s := startShop(t)
+	d := s.connectDelve("pricing")
+	rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine - 1, Tracepoint: true, Variables: []string{"quantity"}}))
+	rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
+	s.order(3)
+	s.Wait()
+	rig.Until(t, "the trace is listed", func() bool { return strings.Contains(s.Do("hits"), " log ") })
+	equal(t, "the first line", d.continueOnce().Line, quoteLine-1)
+	equal(t, "the second line", d.continueOnce().Line, quoteLine)
+}

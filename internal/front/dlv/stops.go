@@ -1,0 +1,103 @@
+package dlv
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"lull.example/lull/internal/api"
+)
+
+// Delve's target moves only during a command, but the fleet also stops and resumes between commands.
+
+// traceDelay is how long a stop waits for the traces that came before it. They are listed later, since a reader first fills them in.
+const traceDelay = 300 * time.Millisecond
+
+// scope names the stop, or its snapshot.
+func (s *stop) scope() api.Scope { return api.Scope{Stop: s.number, Hit: s.hit} }
+
+// checkStop fails if the stop that the client was shown has ended.
+func (s *session) checkStop(ctx context.Context) error {
+	if s.stop == nil || s.stop.number == 0 {
+		return nil
+	}
+	fleet, err := s.fleet.State(ctx)
+	switch {
+	case err != nil:
+		return err
+	case !s.fleet.Holds(fleet):
+	case fleet.Stop == s.stop.number:
+		return nil
+	case s.stop.hit == "" && s.ownHit(fleet) == nil: // a halt lasts while others' stops come and go
+		s.stop.number, s.stop.stacks, s.stop.goroutines = fleet.Stop, map[int64]stack{}, nil
+		return nil
+	}
+	return errors.New(strings.TrimSuffix("that stop has ended, so continue to the next one: "+fleet.Notice, ": "))
+}
+
+// atStop refuses a method once the client's stop has ended, since its values would be old.
+func (s *session) atStop(read method) method {
+	return func(ctx context.Context, arguments json.RawMessage) (any, error) {
+		if err := s.checkStop(ctx); err != nil {
+			return nil, err
+		}
+		return read(ctx, arguments)
+	}
+}
+
+func (s *session) ownHit(fleet api.FleetState) *api.Hit {
+	if fleet.Hit == nil || fleet.Hit.Owner != s.fleet.User.Name {
+		return nil
+	}
+	return fleet.Hit
+}
+
+// followFailedStep moves the client to the pause that a step leaves if it does not finish.
+func (s *session) followFailedStep(ctx context.Context) {
+	fleet, err := s.fleet.State(ctx)
+	if err != nil || !s.fleet.Holds(fleet) || fleet.Hit != nil {
+		return
+	}
+	id := s.stop.thread.GoroutineID
+	s.stop = &stop{number: fleet.Stop, process: s.stop.process, stacks: map[int64]stack{}, thread: thread{ID: threadID, GoroutineID: id}}
+	if _, err := s.switchTo(ctx, id); err != nil {
+		_, _ = s.pickGoroutine(ctx) // the client is told why the step failed
+	}
+	s.stop.thread.location = s.stop.selected.CurrentLoc
+}
+
+// nextState returns the fleet's state, once it has ended the unshown stops that the client no longer wants.
+// Clients build a breakpoint in several calls, and the fleet may stop before the last.
+func (s *session) nextState(ctx context.Context) (api.FleetState, error) {
+	fleet, err := s.fleet.State(ctx)
+	for err == nil && s.ownHit(fleet) != nil && (s.stop == nil || s.stop.number != fleet.Stop) && !s.isWanted(ctx, *fleet.Hit) {
+		s.fleet.Shows(fleet.Hit)
+		fleet, err = api.Continue.Call(ctx, s.rpc, api.ContinueRequest{Stop: fleet.Stop})
+	}
+	return fleet, err
+}
+
+func (s *session) isWanted(ctx context.Context, hit api.Hit) bool {
+	b := s.breakpointOf(hit)
+	switch {
+	case hit.Kind != api.HitStop:
+		return true
+	case b == nil:
+		return !slices.Contains(s.cleared, hit.Breakpoint)
+	case b.Disabled, b.Tracepoint:
+		return false
+	case hit.Breakpoint != b.fleetID() && !b.test().Met(b.earlierPasses):
+		return false
+	case b.Cond == "" || !b.hasChanged:
+		return true
+	}
+	met, err := api.Eval.Call(ctx, s.rpc, api.EvalRequest{Scope: api.Scope{Hit: hit.ID}, Expr: b.Cond})
+	return err != nil || met.Value != "false"
+}
+
+func (s *session) hasTracepoint() bool {
+	return slices.ContainsFunc(s.breakpoints, func(b *breakpoint) bool { return b.Tracepoint && !b.Disabled })
+}

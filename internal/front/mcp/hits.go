@@ -1,0 +1,156 @@
+package mcp
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/client"
+	"lull.example/lull/internal/front/render"
+)
+
+const usualWait, longestWait = 30, 600 // seconds
+
+// longestStopping bounds the wait for the hosts to stop, once a stop is listed.
+const longestStopping = 10 * time.Second
+
+// A follower says how far the agent has been told of one breakpoint's hits.
+type follower struct {
+	mu       sync.Mutex // held during a wait
+	cursor   api.Cursor
+	seen     map[string]bool // a coordinator that was restored lists hits again
+	unlisted []api.Hit       // which did not fit the last answer
+	isQueued bool            // a stop that was listed waits behind another user's
+}
+
+// followerOf fails for a breakpoint that is not the agent's, which an administrator's ticket would otherwise let it clear.
+func (a *agent) followerOf(breakpoint int) (*follower, error) {
+	f, isOwn := a.followers.Load(breakpoint)
+	if !isOwn {
+		return nil, fmt.Errorf("you have not set a breakpoint %d", breakpoint)
+	}
+	return f.(*follower), nil
+}
+
+// take adds a page's new hits to the unlisted ones.
+func (f *follower) take(page api.HitList) {
+	f.cursor = page.Next
+	for _, hit := range page.Hits {
+		if !f.seen[hit.ID] {
+			f.seen[hit.ID], f.unlisted = true, append(f.unlisted, hit)
+		}
+	}
+}
+
+func (a *agent) waitForHit(u use, in waitInput) error {
+	if in.Seconds < 0 || in.Seconds > longestWait {
+		return fmt.Errorf("seconds is from 1 to %d", longestWait)
+	}
+	f, err := a.followerOf(in.Breakpoint)
+	if err != nil {
+		return err
+	}
+	seconds := cmp.Or(in.Seconds, usualWait)
+	ctx, cancel := context.WithTimeout(u.ctx, time.Duration(seconds)*time.Second)
+	defer cancel()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.isQueued {
+		return a.awaitTurn(ctx, u, f, func(state api.FleetState) bool { return u.isAtOwnHit(state) || state.Queued == 0 && !state.Stopping })
+	}
+	request := func(wait bool) api.HitsRequest {
+		return api.HitsRequest{After: f.cursor, Breakpoint: in.Breakpoint, Undecided: true, Wait: wait}
+	}
+	for len(f.unlisted) == 0 {
+		page, err := client.Retry(ctx, u.fleet, api.GetHits, request(true))
+		if err != nil {
+			break
+		}
+		f.take(page)
+	}
+	// Only a call that does not wait says which hits may be missing. It also tells a time-out from a failure.
+	page, err := api.GetHits.Call(u.ctx, u.fleet, request(false))
+	if err != nil {
+		return err
+	}
+	if u.writeGaps(page); countFitting(f.unlisted) == len(f.unlisted) {
+		f.take(page)
+	}
+	if len(f.unlisted) == 0 {
+		u.out.Linef("No new hit in %d s. Send a request that reaches it, or see whether list_breakpoints still has it.", seconds)
+		return nil
+	}
+	hits := f.unlisted[:countFitting(f.unlisted)]
+	f.unlisted = f.unlisted[len(hits):]
+	if u.out.Hits(hits); len(f.unlisted) > 0 {
+		u.out.Linef("More hits wait. Call wait_for_hit again for them.")
+	}
+	if !slices.ContainsFunc(hits, func(hit api.Hit) bool { return hit.Kind == api.HitStop && !hit.LetGo }) {
+		return nil
+	}
+	// A stop is listed before every host has stopped, and so before it can be stepped.
+	stopping, cancel := context.WithTimeout(u.ctx, longestStopping)
+	defer cancel()
+	if err := a.awaitTurn(stopping, u, f, func(state api.FleetState) bool { return !state.Stopping }); err != nil {
+		u.out.Linef("Whether the fleet is stopped is not known: %v", err)
+	}
+	return nil
+}
+
+// awaitTurn waits for some state or the end of ctx, and says what has become of a stop that was listed.
+func (a *agent) awaitTurn(ctx context.Context, u use, f *follower, isWanted func(api.FleetState) bool) error {
+	state, err := u.awaitState(ctx, isWanted)
+	if err != nil {
+		state, err = u.session.State(u.ctx)
+	}
+	if f.isQueued = err != nil || !u.isAtOwnHit(state) && (state.Queued > 0 || state.Stopping); err != nil {
+		return err
+	}
+	if a.writeState(u, state); f.isQueued {
+		u.out.Linef("Your stop waits for its turn. Call wait_for_hit again.")
+	}
+	return nil
+}
+
+// countFitting returns how many of the first hits fit an answer, beside its notes. One always does.
+func countFitting(hits []api.Hit) int {
+	const roomForNotes = longestAnswer / 10
+	var text strings.Builder
+	out := render.New(&text, false)
+	for i, hit := range hits {
+		if out.Hit(hit); text.Len() > longestAnswer-roomForNotes {
+			return max(i, 1)
+		}
+	}
+	return len(hits)
+}
+
+func listHits(u use, in hitsInput) error {
+	if in.Last < 0 {
+		return errors.New("last is a number from 1")
+	}
+	request := api.HitsRequest{Back: true, Latest: cmp.Or(in.Last, usualHits), Breakpoint: in.Breakpoint, Mine: in.Mine, Undecided: true}
+	return show(u, api.GetHits, request, func(list api.HitList) {
+		newest := list.Hits[:countFitting(list.Hits)]
+		if u.writeGaps(list); len(newest) < len(list.Hits) {
+			u.out.Linef("Note: %d older hits do not fit this answer.", len(list.Hits)-len(newest))
+		}
+		slices.Reverse(newest)
+		u.out.Hits(newest)
+	})
+}
+
+// writeGaps says which hits a list may lack.
+func (u use) writeGaps(list api.HitList) {
+	for _, note := range append(list.Notes, list.Incomplete) {
+		if note != "" {
+			u.out.Linef("Note: %s.", note)
+		}
+	}
+}
