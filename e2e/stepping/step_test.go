@@ -261,6 +261,8 @@ func neverArrives(w walk) {
 		w.T.Error("an interrupted step arrived")
 	}
 	rig.Must(w.fleet.Until(w.T.Context(), func(s api.Status) bool { return strings.Contains(s.Notice, "interrupted") }))
+	rig.Must(w.fleet.Until(w.T.Context(), func(s api.Status) bool { return s.State == api.Paused }))
+	w.Do("continue")
 	for w.get("/stuck?", 2); rig.Must(w.fleet.Status(w.T.Context())).State != api.Paused; w.get("/stuck?", 2) {
 		time.Sleep(100 * time.Millisecond) // until the host has heard that the step is over
 	}

@@ -21,6 +21,8 @@ const (
 	snapshotPatience = 2 * time.Minute
 	// recordAgain is the time between attempts at a stop's stack, while some caller's host does not answer.
 	recordAgain = 500 * time.Millisecond
+	// shortestRest gives the clock time to regain its speed between rationed pauses.
+	shortestRest = time.Second
 )
 
 // stop stops the fleet for a hit that holds the host's clock, and lists it. Otherwise it says why not.
@@ -31,6 +33,10 @@ func (a *hitService) stop(p *visit) (refusal string) {
 	if !p.mayStop() {
 		p.record.LetGo = true
 		return hostapi.StepNote
+	}
+	if p.isResting() {
+		p.record.LetGo = true
+		return hostapi.RationNote
 	}
 	if err := a.stopFor(p, pause.AnswerLimit); err != nil {
 		return err.Error()
@@ -44,7 +50,9 @@ func (a *hitService) stop(p *visit) (refusal string) {
 	ruling, err := uplink.Insist(p.Context(), &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: p.record, At: p.At(), Origin: originOf(traced.Chain)})
 	switch {
 	case err == nil && ruling.Pause == 0:
-		p.record.LetGo = ruling.LetGo
+		if p.record.LetGo = ruling.LetGo; ruling.Rest > 0 {
+			a.restsUntil.Store(p.intent.Owner, time.Now().Add(max(ruling.Rest, shortestRest)))
+		}
 		return ruling.Note
 	case err != nil || !a.pauses.Shown(p.At(), ruling.Pause):
 		a.outbox.Touch() // it may have heard
@@ -66,6 +74,12 @@ func (a *hitService) stop(p *visit) (refusal string) {
 
 // mayStop reports whether the pass may stop the fleet now. Only a record may interrupt a user's step.
 func (p *visit) mayStop() bool { return p.intent.Record > 0 || !p.hits.steps.FleetRuns() }
+
+// isResting reports whether the pass's owner has had too much of the fleet's time.
+func (p *visit) isResting() bool {
+	until, isKnown := p.hits.restsUntil.Load(p.intent.Owner)
+	return p.intent.Rationed && isKnown && time.Now().Before(until.(time.Time))
+}
 
 func (p *visit) noteRequest(traced *image.Image) {
 	if p.record.Goroutine = traced.Goroutine; p.record.Trace == "" {

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,8 @@ import (
 // are held together, they are taken in this order: the armer's, hitService.scanning,
 // a member's turn, the members' list, the steps', the pauses', and then those that call nothing.
 type host struct {
+	restsUntil sync.Map // of time.Time, by user: see hostapi.Ruling.Rest
+
 	ctx    context.Context // ends at shutdown
 	config Config
 	db     *store.DB

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/replica"
 )
 
@@ -17,6 +18,7 @@ var errNotLeading = rpc.Errorf(rpc.Misdirected, "this coordinator does not lead"
 // The front passes calls to the present term, if there is one.
 type front struct {
 	member   *replica.Member
+	isIssued func(secret string) bool
 	toLeader http.RoundTripper
 	current  atomic.Pointer[service]
 }
@@ -52,7 +54,9 @@ func (f *front) lead() rpc.Lead {
 
 func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s := f.current.Load()
-	switch {
+	switch secret, _ := rpc.Credentials(r); {
+	case !f.isIssued(secret): // first, since a refusal names hosts and coordinators
+		rpc.Refuse(w, r, access.ErrNotIssued)
 	case !s.isOver():
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()

@@ -182,8 +182,13 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 		Hosts:      m.countHosts,
 		IsPaused:   m.isPaused,
 	})
-	m.front.member, m.front.toLeader = m.Member, rpc.NewTransport(peer.Coordinator)
+	m.front.member, m.front.isIssued, m.front.toLeader = m.Member, m.isIssued, rpc.NewTransport(peer.Coordinator)
 	return err
+}
+
+func (m *member) isIssued(secret string) bool {
+	_, ok := m.issuer.Verify(secret)
+	return ok
 }
 
 // routes has the calls that any member answers, and passes all others to the term's.
@@ -193,7 +198,7 @@ func (m *member) routes() http.Handler {
 	m.Register(mux)
 	m.mirror.Register(mux, m.Guard)
 	getKey.Handle(mux, maxRequestBytes, m.Guard, func(context.Context, api.None) ([]byte, error) { return m.issuer.KeyFile(), nil })
-	rpc.ServeLead(mux, &m.Changed, m.front.lead)
+	rpc.ServeLead(mux, m.isIssued, &m.Changed, m.front.lead)
 	mux.Handle("POST /api/", &m.front)
 	mux.Handle("GET /metrics", &m.front)
 	return http.NewCrossOriginProtection().Handler(mux)

@@ -170,7 +170,12 @@ type Ruling struct {
 	Note  string `json:"note,omitempty"`
 	// Keeps says that the coordinator takes a snapshot, so the agent lists the hit only after AwaitSnapshot.
 	Keeps bool `json:"keeps,omitempty"`
+	// Rest is how long the host should let its owner's rationed hits go without asking, since asking stops the fleet.
+	Rest time.Duration `json:"rest,omitempty"`
 }
+
+// RationNote is the note of such a hit.
+const RationNote = "its owner's snapshots had used up their share of the fleet's time"
 
 // UnclaimRequest names threads that the host has given up. Their announcements may have come, or may come yet.
 type UnclaimRequest struct {

@@ -45,11 +45,19 @@ func (l Lead) equal(other Lead) bool {
 // askLead takes the last answer, and waits a little for another.
 var askLead = NewMethod[*Lead, Lead]("lead")
 
-// ServeLead tells anyone who leads. The signal announces changes.
-func ServeLead(mux *http.ServeMux, changed *notify.Signal, now func() Lead) {
+// ServeLead tells who leads. The signal announces changes. A caller whose secret is not known
+// is answered as by a plain server, whichever leads, so its next call is refused with the reason.
+func ServeLead(mux *http.ServeMux, isKnown func(secret string) bool, changed *notify.Signal, now func() Lead) {
 	const limit = 4 << 10
-	anyone := func(r *http.Request) (context.Context, error) { return r.Context(), nil }
+	type knownKey struct{}
+	anyone := func(r *http.Request) (context.Context, error) {
+		secret, _ := Credentials(r)
+		return context.WithValue(r.Context(), knownKey{}, isKnown(secret)), nil
+	}
 	askLead.Handle(mux, limit, anyone, func(ctx context.Context, last *Lead) (Lead, error) {
+		if !ctx.Value(knownKey{}).(bool) {
+			return Lead{Leads: true}, nil
+		}
 		if last != nil {
 			period := leadPeriod
 			if last.Leads && len(last.Addresses) == 1 {
@@ -65,6 +73,7 @@ func ServeLead(mux *http.ServeMux, changed *notify.Signal, now func() Lead) {
 
 type group struct {
 	config *tls.Config
+	secret string
 	given  []string
 	learn  func([]string)
 	ctx    context.Context // ends when the client is closed
@@ -91,7 +100,7 @@ type leader struct {
 // were learnt earlier are replaced by what the servers say, and learn, if it is set, is told of that.
 func NewGroupClient(given, learnt []string, server Fingerprint, secret string, learn func([]string)) *Client {
 	c := NewClient(given[0], server, secret)
-	c.group = &group{config: c.line.config, given: given, learnt: learnt, learn: learn, lines: map[string]*line{given[0]: c.line}}
+	c.group = &group{config: c.line.config, secret: secret, given: given, learnt: learnt, learn: learn, lines: map[string]*line{given[0]: c.line}}
 	c.group.ctx, c.group.close = context.WithCancel(context.Background())
 	return c
 }
@@ -210,7 +219,7 @@ func (g *group) watch(l *leader) {
 }
 
 func (g *group) ask(ctx context.Context, to *line, last *Lead) (Lead, error) {
-	lead, err := askLead.Call(ctx, &Client{line: to}, last)
+	lead, err := askLead.Call(ctx, &Client{line: to, secret: g.secret}, last)
 	if CodeOf(err) == NotFound { // a plain server, which has no group
 		return Lead{Leads: true}, nil
 	}

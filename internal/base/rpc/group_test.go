@@ -41,7 +41,7 @@ func startGroup(t *testing.T) *testGroup {
 	}
 	for i := range int32(3) {
 		mux := http.NewServeMux()
-		ServeLead(mux, &g.changed, func() Lead {
+		ServeLead(mux, func(string) bool { return true }, &g.changed, func() Lead {
 			leads := g.leader.Load() == i
 			if g.silent.Load() == i {
 				<-t.Context().Done()

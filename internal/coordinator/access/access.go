@@ -37,13 +37,16 @@ func WithCaller(ctx context.Context, who Caller) context.Context {
 // CallerOf returns the caller that a guard has admitted.
 func CallerOf(ctx context.Context) Caller { return ctx.Value(callerKey{}).(Caller) }
 
+// ErrNotIssued is all that a client with no valid ticket is told.
+var ErrNotIssued = rpc.Errorf(rpc.Unauthenticated, "this fleet did not issue that ticket; ask its administrator for one (`lull invite`)")
+
 // Needs returns a guard that admits tickets with a role.
 func (c *Tickets) Needs(role api.Role) rpc.Guard {
 	return func(r *http.Request) (context.Context, error) {
 		secret, session := rpc.Credentials(r)
 		claim, ok := c.Issuer.Verify(secret)
 		if !ok {
-			return nil, rpc.Errorf(rpc.Unauthenticated, "this fleet did not issue that ticket; ask its administrator for one (`lull invite`)")
+			return nil, ErrNotIssued
 		}
 		if !claim.Role.Includes(role) {
 			return nil, Denied(claim.Role, role)

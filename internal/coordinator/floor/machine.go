@@ -23,6 +23,7 @@ const (
 // Why a hit or a hold does not stop the fleet.
 var (
 	ErrStopsOff  = errors.New("stops are off")
+	ErrRationed  = errors.New(hostapi.RationNote)
 	ErrStepping  = errors.New(hostapi.StepNote)
 	errWithdrawn = errors.New("its host gave up waiting for the coordinator")
 )
@@ -53,9 +54,10 @@ type Machine struct {
 	unclaimed uint32                 // the last pause that was seen with no hold
 
 	beforeLapse lapseRescue
-	noticeLasts bool              // the notice is of a hold that was taken away, which a colleague's continue must not erase
-	lastRun     uint64            // the last stop after which some process may have run
-	continued   map[string]uint64 // the stop at which each user last ended their own hold
+	noticeLasts bool                 // the notice is of a hold that was taken away, which a colleague's continue must not erase
+	lastRun     uint64               // the last stop after which some process may have run
+	continued   map[string]uint64    // the stop at which each user last ended their own hold
+	repaid      map[string]time.Time // when each user's rationed pauses will be back within their share
 
 	// These last for one Step.
 	now     time.Time
@@ -65,7 +67,7 @@ type Machine struct {
 // NewMachine counts from the time, which keeps a client from mistaking a new coordinator's state for the old one's.
 func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
 	start := uint64(now.UnixMicro())
-	return &Machine{holdLimit: holdLimit, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, lastRun: start, continued: map[string]uint64{}, rulings: map[string]uint32{}, withdrawn: map[hostapi.Start]bool{}}
+	return &Machine{holdLimit: holdLimit, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, lastRun: start, repaid: map[string]time.Time{}, continued: map[string]uint64{}, rulings: map[string]uint32{}, withdrawn: map[hostapi.Start]bool{}}
 }
 
 // State is what everyone is shown.
@@ -113,6 +115,7 @@ func (m *Machine) Standstill() uint64 {
 
 // Step takes in one event.
 func (m *Machine) Step(event Event, now time.Time) []Effect {
+	m.chargeRations(now)
 	m.now, m.effects = now, nil
 	switch e := event.(type) {
 	case Hold:
@@ -310,6 +313,8 @@ func (m *Machine) announce(e Announce) {
 		m.emit(Granted{pause, true})
 	case m.step != nil && m.step.running && !e.Copy:
 		m.emit(Refused{ErrStepping})
+	case e.IsRationed && m.Rest(e.Holder.User) > 0:
+		m.emit(Refused{ErrRationed})
 	default:
 		m.emit(Stop{e})
 	}

@@ -23,6 +23,9 @@ func (c *Service) Announce(ctx context.Context, request hostapi.Announcement) (h
 	if err != nil {
 		ruling.Note, ruling.LetGo = err.Error(), errors.Is(err, floor.ErrStepping)
 	}
+	if errors.Is(err, floor.ErrRationed) {
+		ruling.LetGo, ruling.Rest = true, c.Floor.Rest(intent.Owner)
+	}
 	return ruling, nil
 }
 
@@ -40,6 +43,7 @@ func (c *Service) stopFor(host string, intent hostapi.Intent, request hostapi.An
 	}
 	queued := hit.ForFloor(access.HolderOf(intent))
 	queued.Copy, queued.Record, queued.Into = intent.Keeps(), intent.Record, intent.Into
+	queued.IsRationed = intent.Rationed
 	pause, err := c.Floor.Announce(queued, stands, func() {
 		if queued.Copy {
 			return

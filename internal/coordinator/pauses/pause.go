@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -147,11 +148,16 @@ func (c *Service) Resume(ctx context.Context, request api.ContinueRequest) (api.
 
 // keepStop leaves the stop as it is, so that one which cannot be kept is not lost.
 func (c *Service) keepStop(ctx context.Context, stop uint64) (api.Hit, error) {
+	who := access.CallerOf(ctx)
 	if state := c.Floor.State(); state.State == api.Paused && state.Hit == nil && state.Stop == stop {
+		if !slices.ContainsFunc(state.Holds, func(h api.Hold) bool { return h.Owner == who.Name }) {
+			if _, err := c.Floor.Ask(floor.Change{User: who.User}, nil); err != nil {
+				return api.Hit{}, err
+			}
+		}
 		kept, err := c.KeepPause(ctx, stop)
 		return kept, notKept(err)
 	}
-	who := access.CallerOf(ctx)
 	begun, err := c.Floor.Ask(floor.Keep{User: who.User, Session: who.Session, Stop: stop}, func() error { return c.Tickets.CheckRevoked(ctx) })
 	if err != nil {
 		return api.Hit{}, err

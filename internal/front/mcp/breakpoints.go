@@ -67,7 +67,7 @@ func (a *agent) setBreakpoint(u use, in breakInput) error {
 	}
 	switch in.Kind {
 	case "", "snapshot":
-		spec.Snapshot = true
+		spec.Snapshot, spec.Rationed = true, !a.AllowHolds
 	case "capture":
 		spec.Capture = true
 	case "log":

@@ -1,0 +1,51 @@
+package holds
+
+import (
+	"crypto/tls"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+)
+
+func TestAStrangerLearnsNothingOfTheCoordinators(t *testing.T) {
+	t.Parallel()
+	fleet := rig.Start(t, fleettest.Config{Hosts: 1, Coordinators: 3})
+	fleet.Coordinators[0].Crash()
+	fleet.Coordinators[1].Crash()
+	stranger := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	for _, call := range []string{"GET /metrics", "POST /api/status", "POST /api/lead"} {
+		method, path, _ := strings.Cut(call, " ")
+		response, err := stranger.Do(rig.Must(http.NewRequestWithContext(t.Context(), method, "https://"+fleet.Coordinators[2].Address+path, strings.NewReader("null"))))
+		rig.Check(t, err)
+		text := string(rig.Must(io.ReadAll(response.Body)))
+		rig.Check(t, response.Body.Close())
+		if strings.Contains(text, "127.") || response.StatusCode != http.StatusUnauthorized && path != "/api/lead" {
+			t.Errorf("%s gives %d %s", call, response.StatusCode, text)
+		}
+	}
+}
+
+func TestTheRoleSnapshotCannotHoldTheFleetWithPauses(t *testing.T) {
+	b := startBand(t)
+	sam := b.Invite("sam", api.RoleSnapshot)
+	for range 4 {
+		sam.Do("break", "player", "os.Stat", "--snapshot", "--pause", "--times", "1000000")
+	}
+	awaitHit(sam, func(hit api.Hit) bool { return hit.Kind == api.HitSnapshot })
+	awaitHit(sam, func(hit api.Hit) bool { return hit.LetGo && strings.Contains(hit.Note, "share of the fleet's time") })
+}
+
+func TestAKeepThatIsRefusedStoresNothing(t *testing.T) {
+	b := startBand(t)
+	bob := b.Invite("bob", api.RoleDebug)
+	b.Admin.Do("pause")
+	bob.Refused("held by", "continue", "--keep")
+	if kept := rig.Ask[api.SnapshotList](bob, "snapshots").Snapshots; len(kept) > 0 {
+		t.Errorf("bob has %+v", kept)
+	}
+}

@@ -1,0 +1,41 @@
+package floor
+
+import (
+	"maps"
+	"time"
+)
+
+// A user who may not hold the fleet can still take snapshots that pause it. Together those get a share of real time.
+const (
+	// rationPeriods is the inverse of that share.
+	rationPeriods = 10
+	// rationBurst is how much a user may take at once, before the share applies.
+	rationBurst = 2 * time.Second
+)
+
+// chargeRations bills the time since the last event to each user whose rationed snapshot kept the pause, unless someone held it anyway.
+func (m *Machine) chargeRations(now time.Time) {
+	maps.DeleteFunc(m.repaid, func(_ string, at time.Time) bool { return at.Before(m.now) })
+	if len(m.holds) > 0 {
+		return
+	}
+	charged := map[string]bool{}
+	for _, j := range m.jobs {
+		if user := j.user.User; j.hit.IsRationed && j.copies() && !charged[user] {
+			charged[user], m.repaid[user] = true, later(m.repaid[user], m.now).Add(now.Sub(m.now)*rationPeriods)
+		}
+	}
+}
+
+// Rest returns how long a user's rationed snapshots may not pause the fleet.
+func (m *Machine) Rest(user string) time.Duration {
+	const allowed = rationBurst * rationPeriods
+	return max(m.repaid[user].Sub(m.now), allowed) - allowed
+}
+
+// Rest is the machine's.
+func (f *Floor) Rest(user string) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Rest(user)
+}

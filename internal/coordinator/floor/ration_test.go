@@ -1,0 +1,25 @@
+package floor
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lull.example/lull/internal/api"
+)
+
+func TestRationedSnapshotsGetAShareOfTheTime(t *testing.T) {
+	const tries, copying = 1000, 100 * time.Millisecond
+	s, paused := newStage(), time.Duration(0)
+	for i := range tries {
+		s.send(Announce{&Hit{Hit: api.Hit{ID: fmt.Sprint("sam", i), Owner: "sam"}, Holder: Holder{User: "sam"}, Copy: true, IsRationed: true}})
+		if s.time = s.time.Add(copying); s.clock.Paused {
+			paused += copying
+			s.do(fmt.Sprint("copied sam ", i))
+			s.do(fmt.Sprint("stored sam ", i))
+		}
+	}
+	if paused < 11*time.Second || paused > 13*time.Second {
+		t.Errorf("the fleet was paused for %v of %v", paused, tries*copying)
+	}
+}
