@@ -470,7 +470,7 @@ func (m *Machine) release(match func(hold) bool, notice string) bool {
 	if !slices.ContainsFunc(m.holds, match) {
 		return false
 	}
-	if m.version++; match(m.holds[0]) {
+	if m.version++; match(m.holds[0]) && (m.current != nil || len(m.holds) > 1) {
 		m.current = nil
 		m.stop++
 	}
