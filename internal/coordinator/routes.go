@@ -161,11 +161,12 @@ func (c *coordinator) userWith(role api.Role) rpc.Guard {
 	}
 }
 
-// atWork adds to a guard that the call shows its user at work, so that their hold is not idle. Clients must not repeat such a call by themselves.
+// atWork adds to a guard that the call shows its user at work, so that their hold is not idle.
+// A client that repeats such a call by itself must say so in a header.
 func (c *coordinator) atWork(guard rpc.Guard) rpc.Guard {
 	return func(r *http.Request) (context.Context, error) {
 		ctx, err := guard(r)
-		if err == nil {
+		if err == nil && r.Header.Get("Lull-Polling") == "" {
 			c.pauses.NoteWork(access.CallerOf(ctx).Name)
 		}
 		return ctx, err

@@ -54,6 +54,12 @@ class CallError extends Error {
  */
 export const isPassing = (error) => error instanceof CallError && [0, conflict, 421, 502, 503, 504].includes(error.status);
 
+/**
+ * Reports whether a call that failed may have taken effect.
+ * @param {unknown} error
+ */
+export const isInDoubt = (error) => error instanceof CallError && [0, 502, 503, 504].includes(error.status);
+
 let clockOffsetMs = 0;
 
 /** Returns the time on the coordinator's clock, to within a second. The browser's own may be wrong by any amount. */
@@ -72,7 +78,7 @@ export async function call(name, request, signal) {
   };
   const response = await fetch(`api/${name}`, {
     method: "POST",
-    headers: { Authorization: `Bearer ${localStorage.getItem(secretKey)}`, "Content-Type": "application/json" },
+    headers: { Authorization: `Bearer ${localStorage.getItem(secretKey)}`, "Content-Type": "application/json", ...(name === "requests" && { "Lull-Polling": "1" }) },
     body: JSON.stringify(request),
     signal,
   }).catch(noAnswer);

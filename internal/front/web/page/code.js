@@ -1,4 +1,4 @@
-// A group's source, in which a line can be given a breakpoint, beside the user's hits in that group.
+// A group's source, in which a line can be given a breakpoint, beside the user's hits.
 
 import { address, here, link, numberIn } from "./address.js";
 import { breakpointList, kindOf, readBreakpoints } from "./breakpoints.js";
@@ -29,7 +29,7 @@ export const codeView = (asked) => show(ask("status", "status", {}, statusEveryM
   const members = byGroup.get(asked) ?? [];
   const silent = new Set(hosts?.filter((host) => host.silent).map((host) => host.name));
   const member = members.find((p) => !silent.has(p.host) && !p.may_exec) ?? members.at(0);
-  const hits = hitList({ owner: session.user?.name, group: asked }, listedHits, true);
+  const hits = hitList({ owner: session.user?.name }, listedHits, true); // a breakpoint that is set here may hit in any group
   /** @param {Event} event */
   const onchange = (event) => location.assign(link("code", /** @type {HTMLSelectElement} */ (event.target).value));
   return el("div", { id: "code" },

@@ -18,6 +18,12 @@ import { failure, inferredMark, kindMark, note, panel, show } from "./widgets.js
 /** The hit at which the fleet was last seen stopped. */
 let followed = /** @type {Hit | undefined} */ (undefined);
 
+/** The hit that this page has put in the address of the stop. */
+let addressed = "";
+
+/** The frame that was last drawn while it could be read. */
+let lastRead = 0;
+
 /** The steps of the open record. They share a name, so that going from one to the next keeps the user's place. */
 let record = { name: "", steps: /** @type {Hit[]} */ ([]) };
 
@@ -31,12 +37,22 @@ const callsTab = (context) => panel("Finished calls", el("span", "faint", "kept 
 /** @type {Map<string, (context: Context, processes: string[]) => Content>} */
 const otherTabs = new Map(Object.entries({ calls: callsTab, goroutines: goroutinesTab, globals: globalsTab }));
 
-/** Shows wherever the fleet is stopped, through each step and each later stop. */
-export function stopView() {
+/**
+ * Shows wherever the fleet is stopped, through each step and each later stop. Its address names the hit, so a copy opens that later.
+ * @param {string} id
+ */
+export function stopView(id) {
   const current = session.state?.hit;
+  if (id && id !== addressed && id !== current?.id) {
+    return draw(id, id, false);
+  }
   followed = current ?? followed;
   if (!followed) {
     return el("div", { id: "hit" }, note("The fleet is not stopped at a hit. This view will show the next stop, and follow its steps."));
+  }
+  addressed = followed.kind === "step" ? id : followed.id; // the end of a step is not stored
+  if (id !== addressed) {
+    history.replaceState(null, "", link("stop", addressed, address().query));
   }
   return draw("stop", followed.id, !current && followed.kind === "step");
 }
@@ -46,7 +62,7 @@ export function hitView(id) {
   if (!record.steps.some((step) => step.id === id) && record.name !== id) {
     record = { name: id, steps: [] };
   }
-  return id ? draw(record.name, id, false) : stopView();
+  return id ? draw(record.name, id, false) : stopView("");
 }
 
 /**
@@ -71,11 +87,12 @@ function draw(name, id, isGone) {
   }
   const reading = goroutine ? readStack(start) : own;
   const isOld = isGone || Boolean(own.error);
+  const isStepOver = isOld && stack.live && stack.hit?.kind === "step";
   const names = stack.processes ?? [...new Set(stack.frames.filter((frame) => !frame.gap).map((frame) => frame.process))];
   /** @type {Context} */
   const context = { slot: name, moment: stack.moment, scope: { hit: stack.id, process: process ?? stack.hit?.process ?? names[0] } };
   const body = otherTabs.get(tab)?.(context, names) ??
-    show({ ...reading, error: goroutine ? reading.error : undefined }, (shown) => request(`${name} ${JSON.stringify(start)}`, shown, start));
+    show({ ...reading, error: goroutine ? reading.error : undefined }, (shown) => request(`${name} ${JSON.stringify(start)}`, shown, start, isStepOver));
   return el("div", { id: "hit" },
     stack.hit && heading(stack.hit, isOld && stack.live ? "This is how it was last seen." : situation(stack, name)),
     own.error && failure(own.error),
@@ -153,16 +170,17 @@ function pickedFrame(slot, { frames, opening = 0 }) {
   return index;
 }
 
-/** @param {string} slot @param {Shown} stack @param {{process?: string, goroutine?: number}} start */
-function request(slot, stack, start) {
+/** @param {string} slot @param {Shown} stack @param {{process?: string, goroutine?: number}} start @param {boolean} isStepOver */
+function request(slot, stack, start, isStepOver) {
   const { id, hit, frames, moment: readAt } = stack;
   const index = pickedFrame(slot, stack);
   const frame = frames.at(index);
+  lastRead = isStepOver ? lastRead : index;
   const tree = askAt({ slot, moment: readAt, scope: { hit: id, ...start } }, "tree", "tree", {});
   return el("div", "request",
     panel("Stack", null, stackList(frames, index, (to) => location.assign(here({ frame: String(to) })))),
     el("div", "",
-      frame && !frame.gap
+      index !== lastRead ? panel("No frame", null, note("The request has gone on, and the end of a step is not stored.")) : frame && !frame.gap
         ? framePanels(frame, { slot: `${slot} ${frames.length - index} ${frame.function}`, moment: readAt, scope: { hit: id, ...start, frame: index } }, index === 0 ? hit?.returned : [])
         : panel("No frame", null, note(frame ? gapText(frame) : `This stack has no frame ${index}.`)),
       panel("Calls of this request", el("span", "faint", "those in flight"), show(tree, callTree))));

@@ -52,6 +52,13 @@ function view() {
   }
 }
 
+// The second click of a double click would act again, or on whichever button has moved under the pointer.
+addEventListener("click", (event) => {
+  if (event.detail > 1 && /** @type {Element} */ (event.target).closest("button")) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}, { capture: true });
 addEventListener("hashchange", redraw);
 setInterval(() => document.hidden || redraw(), 1000); // for countdowns, and lists that the pointer has left
 drawWith(() => patch(document.body, [el("header", "", header()), el("main", { id: "view" }, view())]));

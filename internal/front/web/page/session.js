@@ -14,6 +14,7 @@ const roles = ["look", "snapshot", "debug", "admin"];
 /** @type {Session} */
 export let session = {};
 let visit = new AbortController(); // ends at logout
+let firstUser = ""; // since the page was loaded
 
 /** @param {string} role */
 export const hasRole = (role) => roles.indexOf(session.user?.role ?? "") >= roles.indexOf(role);
@@ -29,11 +30,16 @@ export function endSession(problem) {
   redraw();
 }
 
-/** Logs out, and loads the page afresh, so that the next user finds nothing that this one typed. */
-export function leave() {
+/** Keeps the next user from finding anything that the last one typed. */
+function loadAfresh() {
   drawWith(() => {});
-  endSession();
+  visit.abort();
   location.reload();
+}
+
+export function leave() {
+  logOut();
+  loadAfresh();
 }
 
 export async function beginSession() {
@@ -58,6 +64,10 @@ export async function beginSession() {
 /** @param {Session} own @param {AbortSignal} signal */
 async function watch(own, signal) {
   own.user ??= await call("whoami", {}, signal);
+  firstUser ||= own.user.name;
+  if (own.user.name !== firstUser) {
+    loadAfresh();
+  }
   if (performance.now() > (own.coordinatorsDue ?? 0)) {
     own.coordinatorsDue = performance.now() + coordinatorsEveryMs;
     call("lead", null, signal).then(({ addresses }) => { own.coordinators = addresses ?? []; }, () => {}); // the watch reports an outage

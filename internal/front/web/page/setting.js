@@ -1,7 +1,7 @@
 // The form that sets a breakpoint, and what came of the last one. The page sets none that holds the fleet until someone continues, since a tab can be forgotten.
 
 import { link } from "./address.js";
-import { call } from "./api.js";
+import { call, isInDoubt } from "./api.js";
 import { kindOf, picks, placeOf, readBreakpoints, warningsOf } from "./breakpoints.js";
 import { el } from "./dom.js";
 import { readHits } from "./hits.js";
@@ -60,6 +60,10 @@ export function breakpointForm(group, place, close) {
   };
   /** @param {HTMLElement} element */
   const enter = (element) => {
+    if (refusal) { // it is from the last time that the form was open
+      refusal = undefined;
+      redraw();
+    }
     if (close) {
       element.scrollIntoView({ block: "nearest" });
       /** @type {HTMLElement | null} */ (element.querySelector(":checked, button"))?.focus({ preventScroll: true });
@@ -80,7 +84,8 @@ export function breakpointForm(group, place, close) {
       requests !== "" && requests !== "mine" && field("As it entered the fleet", { name: "pair", required: true, pattern: "[^=]+=.*", placeholder: "NAME=VALUE" }),
       el("div", "row", el("button", { className: "primary", ariaDisabled: String(isSending) }, isSending ? "Arming…" : `Set ${kind.name}`), cancel)),
     !place && el("label", "faint", el("input", { type: "checkbox", name: "everywhere" }), " in every group. At ", el("code", "", "error"), ", this finds the service that fails first."),
-    refusal?.place === place && failure(refusal.error),
+    refusal?.place === place && el("div", { effect: { on: refusal, run: (box) => box.scrollIntoView({ block: "nearest" }) } },
+      failure(refusal.error), isInDoubt(refusal.error) && note("The breakpoint may have been set. Look at the list before you try again.")),
   ] : el("div", "row", el("span", "warning", `Your role is ${session.user?.role}. Ask an administrator for the role snapshot, which may set breakpoints.`), cancel));
 }
 
@@ -104,7 +109,7 @@ const choice = (option) => el("label", { title: hasRole(option.role) ? option.ab
  */
 export function outcome(group) {
   if (!latest || ![group, "*"].includes(latest.breakpoint.group) || latest.breakpoint.owner !== session.user?.name) {
-    return note("Click a line to set a snapshot, a capture or a logpoint on it.");
+    return hasRole("snapshot") && note("Click a line to set a snapshot, a capture or a logpoint on it.");
   }
   const { breakpoint } = latest;
   const { id, armed } = breakpoint;

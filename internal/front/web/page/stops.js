@@ -12,7 +12,7 @@ const ms = (value) => `${value.toFixed(value < 100 ? 2 : 0)} ms`;
 /** @param {HostStop[]} hosts */
 export function hostStops(hosts) {
   if (hosts.length === 0) {
-    return [note("The fleet has not been paused yet.")];
+    return [note("The fleet has not been paused since this coordinator started or took the lead.")];
   }
   const sorted = hosts.toSorted((a, b) => b.stop_ms - a.stop_ms);
   const slowest = sorted[0].stop_ms;

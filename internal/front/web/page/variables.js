@@ -51,6 +51,7 @@ export function expressions(context) {
       watched.add(expr);
     }
     element.reset();
+    element.scrollIntoView({ block: "center" }); // the result comes below it
   };
   return [
     form({ className: "row" }, add,
