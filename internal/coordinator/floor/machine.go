@@ -342,6 +342,9 @@ func (m *Machine) admit(hit *Hit) {
 		clear(m.rulings)
 	}
 	hit.moves, m.rulings[hit.ID] = m.moves, m.pause
+	if hit.IsRationed && len(m.holds) == 0 && !m.jobsKeepPause() { // it has begun this pause
+		m.chargeRation(hit.Holder.User, resumeCost)
+	}
 	switch {
 	case hit.Record > 0:
 		j := m.addJob(api.JobRecord, hit.Holder, hit)

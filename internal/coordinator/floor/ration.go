@@ -10,7 +10,9 @@ const (
 	// rationPeriods is the inverse of that share.
 	rationPeriods = 10
 	// rationBurst is how much a user may take at once, before the share applies.
-	rationBurst = 2 * time.Second
+	rationBurst = time.Second
+	// resumeCost is about what the fleet loses after each pause, while its clock regains its speed.
+	resumeCost = 100 * time.Millisecond
 )
 
 // chargeRations bills the time since the last event to each user whose rationed snapshot kept the pause, unless someone held it anyway.
@@ -22,9 +24,14 @@ func (m *Machine) chargeRations(now time.Time) {
 	charged := map[string]bool{}
 	for _, j := range m.jobs {
 		if user := j.user.User; j.hit.IsRationed && j.copies() && !charged[user] {
-			charged[user], m.repaid[user] = true, later(m.repaid[user], m.now).Add(now.Sub(m.now)*rationPeriods)
+			charged[user] = true
+			m.chargeRation(user, now.Sub(m.now))
 		}
 	}
+}
+
+func (m *Machine) chargeRation(user string, lost time.Duration) {
+	m.repaid[user] = later(m.repaid[user], m.now).Add(lost * rationPeriods)
 }
 
 // Rest returns how long a user's rationed snapshots may not pause the fleet.

@@ -14,12 +14,12 @@ func TestRationedSnapshotsGetAShareOfTheTime(t *testing.T) {
 	for i := range tries {
 		s.send(Announce{&Hit{Hit: api.Hit{ID: fmt.Sprint("sam", i), Owner: "sam"}, Holder: Holder{User: "sam"}, Copy: true, IsRationed: true}})
 		if s.time = s.time.Add(copying); s.clock.Paused {
-			paused += copying
+			paused += copying + resumeCost
 			s.do(fmt.Sprint("copied sam ", i))
 			s.do(fmt.Sprint("stored sam ", i))
 		}
 	}
-	if paused < 11*time.Second || paused > 13*time.Second {
-		t.Errorf("the fleet was paused for %v of %v", paused, tries*copying)
+	if paused < 10*time.Second || paused > 12*time.Second {
+		t.Errorf("the fleet lost %v of %v", paused, tries*copying)
 	}
 }
