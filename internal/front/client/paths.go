@@ -1,9 +1,12 @@
 package client
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"lull.example/lull/internal/api"
 )
 
 // A Substitution pairs a folder of the editor's with a build's name for it.
@@ -48,6 +51,27 @@ func (p *Paths) ToEditor(file string) (found []string) {
 		found = append(found, path)
 	}
 	return found
+}
+
+// WithSum returns the editor's copy of a file that has a build's sum, or "". It also looks in the
+// folders beside those that it has learnt, which is where a repository has its other services.
+func (p *Paths) WithSum(file, sum string) string {
+	candidates := p.ToEditor(file)
+	for _, s := range p.learnt {
+		parent := filepath.Dir(filepath.FromSlash(s.From))
+		siblings, _ := os.ReadDir(parent) // one that cannot be read has no candidates
+		for _, sibling := range siblings {
+			if path, ok := rebase(file, s.To, filepath.Join(parent, sibling.Name())); ok && IsSource(path) {
+				candidates = append(candidates, filepath.FromSlash(path))
+			}
+		}
+	}
+	for _, path := range candidates {
+		if text, err := os.ReadFile(path); err == nil && api.SourceSum(string(text)) == sum {
+			return path
+		}
+	}
+	return ""
 }
 
 // Learn takes in that the editor's path is a build's file. Their folders then

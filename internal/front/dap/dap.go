@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"time"
 
 	protocol "github.com/google/go-dap"
@@ -33,11 +34,13 @@ type Connect func() (*rpc.Client, error)
 type adapter struct {
 	conditions <-chan time.Time // nil until a breakpoint needs it: see watchClosely
 
-	connect Connect
-	admit   func(secret string) error // checks the secret that came with attach
-	out     io.Writer
-	seq     int
-	later   []func() // what must follow the response to the current request
+	connect  Connect
+	admit    func(secret string) error // checks the secret that came with attach
+	out      io.Writer
+	isOnPort bool
+	pulse    pulse
+	seq      int
+	later    []func() // what must follow the response to the current request
 
 	session     *client.Session // nil until attach
 	console     *prompt.Console // likewise
@@ -70,6 +73,7 @@ func Serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer) er
 func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, admit func(string) error) error {
 	a := &adapter{connect: connect, admit: admit, out: out, firstLine: 1, firstColumn: 1, breakpoints: map[string][]*breakpoint{}, texts: map[string]string{}}
 	a.endListing = func() {}
+	_, a.isOnPort = out.(net.Conn)
 	defer func() {
 		if a.session != nil { // the editor has gone without a disconnect request
 			a.session.Abandon()
@@ -79,7 +83,7 @@ func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, ad
 	defer cancel()
 	requests := make(chan request)
 	failure := make(chan error, 1)
-	go func() { failure <- read(ctx, in, requests) }()
+	go func() { failure <- read(ctx, in, requests, a.pulse.noteAnswer) }()
 	recheck := time.NewTicker(recheckPeriod)
 	defer recheck.Stop()
 
@@ -107,6 +111,10 @@ func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, ad
 			a.reportHit(ctx, hit)
 		case err := <-stepped:
 			a.endStep(ctx, err)
+		case <-a.pulse.ticks:
+			if err := a.takePulse(); err != nil {
+				return err
+			}
 		case <-recheck.C:
 			a.recheckBreakpoints(ctx)
 		case <-a.conditions:
@@ -125,7 +133,7 @@ type request struct {
 	Arguments json.RawMessage `json:"arguments"`
 }
 
-func read(ctx context.Context, in io.Reader, requests chan<- request) error {
+func read(ctx context.Context, in io.Reader, requests chan<- request, answered func()) error {
 	for messages := bufio.NewReader(in); ; {
 		var r request
 		data, err := protocol.ReadBaseMessage(messages)
@@ -138,6 +146,7 @@ func read(ctx context.Context, in io.Reader, requests chan<- request) error {
 			return fmt.Errorf("the editor did not send a Debug Adapter Protocol message: %w", err)
 		}
 		if r.Type != "request" {
+			answered()
 			continue
 		}
 		select {

@@ -265,7 +265,11 @@ func (s *session) arrive(ctx context.Context, fleet api.FleetState) (state, erro
 }
 
 func (s *session) threadAt(hit api.Hit) thread {
-	return thread{ID: threadID, GoroutineID: hit.Goroutine, location: s.locationOf(api.Frame{File: hit.File, Line: hit.Line, Function: hit.Function})}
+	t := thread{ID: threadID, GoroutineID: hit.Goroutine, location: s.locationOf(api.Frame{File: hit.File, Line: hit.Line, Function: hit.Function})}
+	if b := s.breakpointOf(hit); b != nil && slices.Contains(s.paths.ToEditor(hit.File), b.File) { // a hit has no sum to go by
+		t.File = b.File
+	}
+	return t
 }
 
 // traced shows a logpoint's hit as a stop at a tracepoint, from which clients continue by themselves.

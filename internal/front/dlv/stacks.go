@@ -41,7 +41,7 @@ type stack struct {
 var errLabel = errors.New("that frame only marks a hop or a gap")
 
 func (s *session) locationOf(f api.Frame) location {
-	return location{File: s.localPath(f.File), Line: f.Line, Function: object{"name": render.Escape(f.Function)}}
+	return location{File: s.localCopy(f), Line: f.Line, Function: object{"name": render.Escape(f.Function)}}
 }
 
 // localPath returns the user's copy of a build's file, since clients read source from their own disk.
@@ -50,6 +50,18 @@ func (s *session) localPath(file string) string {
 		s.localPaths[file] = append(s.paths.ToEditor(file), render.Escape(file))[0]
 	}
 	return s.localPaths[file]
+}
+
+// localCopy is localPath for a frame. Several services may have been built in one folder, so it goes by the file's sum if the build has that.
+func (s *session) localCopy(f api.Frame) string {
+	if f.SourceSum == "" {
+		return s.localPath(f.File)
+	}
+	key := f.File + " " + f.SourceSum
+	if s.localPaths[key] == "" {
+		s.localPaths[key] = cmp.Or(s.paths.WithSum(f.File, f.SourceSum), s.localPath(f.File))
+	}
+	return s.localPaths[key]
 }
 
 func (s *session) stackOf(ctx context.Context, goroutine int64) (stack, error) {
@@ -123,7 +135,7 @@ func (s *session) frames(ctx context.Context, in stackRequest) ([]stackframe, er
 				frame.Locals, err = s.variables(ctx, request, false)
 			}
 			if err != nil && rpc.CodeOf(err) != rpc.Unavailable { // such as a sender's, which has moved on
-				frame.Err, err = render.Escape(err.Error()), nil
+				frame.Locals, err = []variable{asLine(api.Variable{Name: "variables", Value: err.Error(), Unavailable: true})}, nil
 			}
 		}
 		frames = append(frames, frame)
