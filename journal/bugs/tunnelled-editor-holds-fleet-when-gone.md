@@ -3,6 +3,6 @@
 - **Found by** a model tester of the known issues.
 - **Showed:** The fleet was still held 20 s after the editor's machine had left the network.
 - **Cause:** The adapter asks the kernel about its own peer, which is the tunnel.
-- **Fix:** Only for VS Code, whose source shows that it refuses any request that it does not know. The adapter sends it one each second of a hold, and takes 7 s without a refusal as its end. VS Code itself was not run. **Still open** for other editors and for `lull dlv`: neither protocol has a request that every client must answer, and go-dap's clients fail on an unknown one.
-- **Cost:** VS Code loses its hold if it hangs for 7 s.
-- **Test:** `TestAnEditorThatFallsSilentBehindATunnelLosesItsHold`. `TestAnEditorThatAnswersNoRequestVanishesBehindATunnel` is expected to fail.
+- **Fix:** None, so this is open. The protocol has no request that every editor must answer. One attempt sent an unknown request each second to editors with the id `vscode`, whose source refuses those, and took 7 s without a refusal as the end. That worked with a test client. But Emacs's dap-mode gives the same id, takes every request for `runInTerminal`, and failed in `TestEmacsDebugsAcrossServices`. So it was undone.
+- **Cost:** None.
+- **Test:** `TestAnEditorVanishesBehindATunnel` is expected to fail.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	protocol "github.com/google/go-dap"
 
@@ -35,7 +34,6 @@ type options struct {
 
 // editorTraits are the arguments of initialize, whose defaults are not zero.
 type editorTraits struct {
-	ClientID        string     `json:"clientID"`
 	LinesStartAt1   *bool      `json:"linesStartAt1"`
 	ColumnsStartAt1 *bool      `json:"columnsStartAt1"`
 	PathFormat      pathFormat `json:"pathFormat"`
@@ -46,9 +44,6 @@ func (a *adapter) initialize(_ context.Context, traits editorTraits) (any, error
 		return nil, fmt.Errorf("pathFormat is %q; lull knows %q and %q", traits.PathFormat, plainPaths, uriPaths)
 	}
 	a.pathFormat = traits.PathFormat
-	if a.isOnPort && traits.ClientID == answersAnyRequest {
-		a.pulse.ticks = time.Tick(pulsePeriod)
-	}
 	if traits.LinesStartAt1 != nil && !*traits.LinesStartAt1 {
 		a.firstLine = 0
 	}

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"time"
 
 	protocol "github.com/google/go-dap"
@@ -34,13 +33,11 @@ type Connect func() (*rpc.Client, error)
 type adapter struct {
 	conditions <-chan time.Time // nil until a breakpoint needs it: see watchClosely
 
-	connect  Connect
-	admit    func(secret string) error // checks the secret that came with attach
-	out      io.Writer
-	isOnPort bool
-	pulse    pulse
-	seq      int
-	later    []func() // what must follow the response to the current request
+	connect Connect
+	admit   func(secret string) error // checks the secret that came with attach
+	out     io.Writer
+	seq     int
+	later   []func() // what must follow the response to the current request
 
 	session     *client.Session // nil until attach
 	console     *prompt.Console // likewise
@@ -73,7 +70,6 @@ func Serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer) er
 func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, admit func(string) error) error {
 	a := &adapter{connect: connect, admit: admit, out: out, firstLine: 1, firstColumn: 1, breakpoints: map[string][]*breakpoint{}, texts: map[string]string{}}
 	a.endListing = func() {}
-	_, a.isOnPort = out.(net.Conn)
 	defer func() {
 		if a.session != nil { // the editor has gone without a disconnect request
 			a.session.Abandon()
@@ -83,7 +79,7 @@ func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, ad
 	defer cancel()
 	requests := make(chan request)
 	failure := make(chan error, 1)
-	go func() { failure <- read(ctx, in, requests, a.pulse.noteAnswer) }()
+	go func() { failure <- read(ctx, in, requests) }()
 	recheck := time.NewTicker(recheckPeriod)
 	defer recheck.Stop()
 
@@ -111,10 +107,6 @@ func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, ad
 			a.reportHit(ctx, hit)
 		case err := <-stepped:
 			a.endStep(ctx, err)
-		case <-a.pulse.ticks:
-			if err := a.takePulse(); err != nil {
-				return err
-			}
 		case <-recheck.C:
 			a.recheckBreakpoints(ctx)
 		case <-a.conditions:
@@ -133,7 +125,7 @@ type request struct {
 	Arguments json.RawMessage `json:"arguments"`
 }
 
-func read(ctx context.Context, in io.Reader, requests chan<- request, answered func()) error {
+func read(ctx context.Context, in io.Reader, requests chan<- request) error {
 	for messages := bufio.NewReader(in); ; {
 		var r request
 		data, err := protocol.ReadBaseMessage(messages)
@@ -146,7 +138,6 @@ func read(ctx context.Context, in io.Reader, requests chan<- request, answered f
 			return fmt.Errorf("the editor did not send a Debug Adapter Protocol message: %w", err)
 		}
 		if r.Type != "request" {
-			answered()
 			continue
 		}
 		select {

@@ -56,7 +56,7 @@ func awaitSilence(ctx context.Context, conn net.Conn) (silent bool) {
 		notify.Sleep(ctx, 250*time.Millisecond)
 		err = raw.Control(func(fd uintptr) {
 			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			silent = err == nil && (info.Retransmits > 0 || info.Probes > 1) && time.Duration(info.Last_ack_recv)*time.Millisecond > LongestSilence
+			silent = err == nil && (info.Retransmits > 0 || info.Probes > 1) && time.Duration(info.Last_ack_recv)*time.Millisecond > longestSilence
 		})
 	}
 	return silent

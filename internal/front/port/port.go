@@ -11,9 +11,9 @@ import (
 	"time"
 )
 
-// LongestSilence is how long an editor's machine may leave the adapter unanswered. With
+// longestSilence is how long an editor's machine may leave the adapter unanswered. With
 // the time that it takes to keep its stop, a vanished editor's hold ends within 10 s.
-const LongestSilence = 7 * time.Second
+const longestSilence = 7 * time.Second
 
 // Listen opens a port. An address with no host is on loopback.
 func Listen(address string) (net.Listener, error) {
@@ -21,7 +21,7 @@ func Listen(address string) (net.Listener, error) {
 		address = "127.0.0.1:" + port
 	}
 	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{
-		Enable: true, Idle: time.Second, Interval: time.Second, Count: int(LongestSilence / time.Second),
+		Enable: true, Idle: time.Second, Interval: time.Second, Count: int(longestSilence / time.Second),
 	}}
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
@@ -56,7 +56,7 @@ func serveOne(ctx context.Context, conn net.Conn, serve func(context.Context, ne
 	defer cancel()
 	go func() {
 		if awaitSilence(ctx, conn) {
-			report(fmt.Errorf("%s: its machine has not answered for %v", conn.RemoteAddr(), LongestSilence))
+			report(fmt.Errorf("%s: its machine has not answered for %v", conn.RemoteAddr(), longestSilence))
 			cancel()
 		}
 	}()
