@@ -7,3 +7,4 @@ Found by a model tester of many users on one fleet.
 - **Fix.** While it works through a flood, the agent looks for new quiet passes and copies them first. They are still listed in order. It also resets the stub's count for a quiet breakpoint. A flood, or a breakpoint that was just over its budget, pushes out no copy and leaves half the slots free. Looking ahead alone left 1 to 4 unread.
 - **Cost.** A flood gets 8 copies from a late agent, not 16. Not measured: one more count of each large batch.
 - **Test.** `TestAQuietLogpointIsStillReadLateInAFlood`, `TestAReservedTurnEndsWhereItJoins`.
+- **Left.** On three full cores, one of four runs still had one of its 120 hits unread, since its copy was gone. That was not traced.
