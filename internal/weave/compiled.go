@@ -36,6 +36,9 @@ func compileKeepingTexts(args []string) error {
 			return fmt.Errorf("%s changed while it was compiled; build again", name)
 		}
 	}
+	if err := addRewritten(texts, args); err != nil {
+		return err
+	}
 	data, _ := json.Marshal(texts)
 	archive, err := os.OpenFile(outputs(args)[0], os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {

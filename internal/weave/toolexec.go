@@ -35,6 +35,8 @@ func Toolexec(args []string) error {
 		return runGo(args)
 	} else if tool == "asm" {
 		return assemble(args)
+	} else if tool == "cgo" || tool == "cover" {
+		return rewriteKeepingTexts(args)
 	} else if tool != "compile" {
 		return runTool(args)
 	}

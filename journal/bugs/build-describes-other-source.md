@@ -15,6 +15,6 @@ and with `-trimpath` and a dependency that `go.mod` replaces.
 
 **Cost.** Go's build cache holds the text of those packages too. The program does not. The time was not measured.
 
-**What is left.** Files that cgo or `-cover` rewrites, and the standard library's, are still read from the disk at the link.
+**What is left.** The standard library's files are still read from the disk at the link. Those that cgo or `-cover` rewrites [were too](cgo-overlay-shows-wrong-constant.md).
 
 **Tests.** `TestAnOverlaysConstantsAreThePrograms`, `TestAFileThatIsSavedDuringABuildChangesNoConstant` and `TestAReplacedDependencyHasTheSumOfItsReplacement` in e2e/frontend.
