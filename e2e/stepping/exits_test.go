@@ -97,6 +97,7 @@ func TestStepsOutOfFramesThatDoNotReturn(t *testing.T) {
 				t.Errorf("from Goexit, next went through %q", path)
 			}
 			w.Finish()
+			w.expectPath("giving-up", "main.round", "giveUp.func1 round")
 			w.expectDeadEnd("finalizer", "no further line")
 			w.Finish()
 

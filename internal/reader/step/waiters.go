@@ -36,7 +36,11 @@ func (p *Process) hasOwnFrame(frames []stack.Frame) bool {
 
 // waiters returns who may wait for a goroutine that is in the last frame of the program's own: those that started it, up to the handler.
 func (p *Process) waiters(g *Goroutine) []token.Goroutine {
-	if p.hasOwnFrame(g.Frames[g.Top+1:]) {
+	callers := g.Frames[g.Top+1:]
+	if exit := depthOf(callers, "runtime.Goexit"); exit >= 0 { // the frames above it never run again
+		callers = callers[:exit]
+	}
+	if p.hasOwnFrame(callers) {
 		return nil
 	}
 	chain, err := p.Request(g, false)

@@ -84,6 +84,9 @@ func round() {
 	done := make(chan bool)
 	go quit(done)
 	<-done
+	done = make(chan bool)
+	go giveUp(done)
+	<-done
 	runtime.SetFinalizer(new([64]byte), finalize)
 	runtime.GC()
 }
@@ -116,4 +119,13 @@ func count(n int) {
 	if n > 1 {
 		nested += n
 	}
+}
+
+//go:noinline
+func giveUp(done chan bool) {
+	defer func() {
+		note(12) // at giving-up
+		close(done)
+	}()
+	runtime.Goexit()
 }
