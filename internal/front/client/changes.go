@@ -22,26 +22,42 @@ func StepsOf(ctx context.Context, c *rpc.Client, hit, expr string) (api.StepList
 	if err != nil {
 		return api.StepList{}, err
 	}
-	var changes api.StepList
-	last := map[string]api.Variable{}
-	for i, r := range readings {
-		before, isKnown := last[r.scope]
-		if r.err == nil && (!isKnown || !isSame(before, r.value)) {
-			last[r.scope] = r.value
-			changes.Steps, changes.Values = append(changes.Steps, all.Steps[i]), append(changes.Values, r.value)
-		}
-	}
+	changes := changesIn(all.Steps, readings)
 	if len(changes.Steps) == 0 && len(readings) > 0 {
 		return changes, fmt.Errorf("no step has a value for it: %w", readings[0].err)
 	}
 	return changes, nil
 }
 
-// A stepReading is an expression's value at one step. In another scope the same name may be another variable.
+// changesIn compares values within a scope, since elsewhere the same name may be another variable. An expression
+// is local throughout a function if any step there shows that it is. Otherwise its scope is its process.
+func changesIn(steps []api.Hit, readings []stepReading) (changes api.StepList) {
+	functionOf := func(step api.Hit) string { return fmt.Sprint(step.Process, " ", step.Goroutine, " ", step.Function) }
+	hasLocal := map[string]bool{}
+	for i, r := range readings {
+		if r.isLocal {
+			hasLocal[functionOf(steps[i])] = true
+		}
+	}
+	last := map[string]api.Variable{}
+	for i, r := range readings {
+		scope := functionOf(steps[i])
+		if !hasLocal[scope] {
+			scope = steps[i].Process
+		}
+		if before, isKnown := last[scope]; r.err == nil && (!isKnown || !isSame(before, r.value)) {
+			last[scope] = r.value
+			changes.Steps, changes.Values = append(changes.Steps, steps[i]), append(changes.Values, r.value)
+		}
+	}
+	return changes
+}
+
+// A stepReading is an expression's value at one step.
 type stepReading struct {
-	scope string
-	value api.Variable
-	err   error
+	isLocal bool // it has another value, or none, among the globals
+	value   api.Variable
+	err     error
 }
 
 // readAtSteps fails if a step could not be asked, since a change may have been there.
@@ -74,10 +90,7 @@ func readAtStep(ctx context.Context, c *rpc.Client, step api.Hit, expr string) (
 	}
 	request.Process = step.Process // which has only its globals
 	global, err := api.Eval.Call(ctx, c, request)
-	r.scope = step.Process
-	if err != nil || !isSame(global, r.value) {
-		r.scope = fmt.Sprint(step.Process, " ", step.Goroutine, " ", step.Function)
-	}
+	r.isLocal = err != nil || !isSame(global, r.value)
 	return r
 }
 
