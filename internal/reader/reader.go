@@ -20,6 +20,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/rpc"
@@ -49,6 +51,7 @@ type reader struct {
 	keptIn  string // where the coordinator's snapshots are, if it has this home
 	blocks  snapshot.Cache
 	legs    sync.Map // of *inspect.Leg, by name
+	lists   memo.Batch[listKey, api.GoroutineList]
 }
 
 // Run serves until ctx ends, or the coordinator refuses the reader.

@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 
@@ -169,7 +170,22 @@ func (r *reader) planSet(ctx context.Context, about readerapi.About[readerapi.Se
 	})
 }
 
+// A listKey names a process, or its copy in a snapshot's file.
+type listKey struct {
+	incarnation uint64
+	kept        string
+}
+
+// goroutines lets users who ask at once share a list, since one of a large process takes much memory.
 func (r *reader) goroutines(ctx context.Context, about readerapi.About[api.None]) (api.GoroutineList, error) {
+	kept, err := json.Marshal(about.Subject.Kept)
+	if err != nil {
+		return api.GoroutineList{}, err
+	}
+	return r.lists.Do(ctx, listKey{about.Subject.Incarnation, string(kept)}, func() (api.GoroutineList, error) { return r.readGoroutines(ctx, about) })
+}
+
+func (r *reader) readGoroutines(ctx context.Context, about readerapi.About[api.None]) (api.GoroutineList, error) {
 	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (api.GoroutineList, error) {
 		stacks, err := p.Goroutines()
 		for _, stack := range stacks {

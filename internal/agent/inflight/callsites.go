@@ -18,7 +18,7 @@ import (
 var wrapper = lazy.Regexp(`\.(go|defer)wrap\d+$`)
 
 // CallSites leaves out the calls that Go's own tracebacks do.
-func (l Lister) CallSites(_ context.Context, request hostapi.CallSitesRequest) ([][]api.Frame, error) {
+func (l *Lister) CallSites(_ context.Context, request hostapi.CallSitesRequest) ([][]api.Frame, error) {
 	return members.Read(l.Members, request.Incarnation, func(m *members.Member) ([][]api.Frame, error) {
 		process, err := m.Copier()
 		if err != nil {

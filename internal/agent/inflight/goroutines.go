@@ -14,7 +14,11 @@ import (
 const maxGoroutineBytes = 1 << 30
 
 // Goroutines leaves out the runtime's own.
-func (l Lister) Goroutines(ctx context.Context, incarnation uint64) ([]hostapi.Crowd, error) {
+func (l *Lister) Goroutines(ctx context.Context, incarnation uint64) ([]hostapi.Crowd, error) {
+	return l.crowds.Do(ctx, incarnation, func() ([]hostapi.Crowd, error) { return l.readCrowds(ctx, incarnation) })
+}
+
+func (l *Lister) readCrowds(ctx context.Context, incarnation uint64) ([]hostapi.Crowd, error) {
 	return members.Read(l.Members, incarnation, func(m *members.Member) (crowds []hostapi.Crowd, _ error) {
 		spotter, err := spotterOf(m)
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/token"
@@ -23,11 +24,22 @@ const (
 	sampleLife = 100 * time.Millisecond
 )
 
-// A Lister answers the calls of package hostapi that have its methods' names. It has no state of its own.
-type Lister struct{ Members *members.Table }
+// A Lister answers the calls of package hostapi that have its methods' names.
+type Lister struct {
+	Members *members.Table
 
-// InFlight leaves half of the cores to the services.
-func (l Lister) InFlight(ctx context.Context, _ api.None) (list []hostapi.Flights, _ error) {
+	// Users who ask at once share a list, since each takes much memory and CPU.
+	flights memo.Batch[api.None, []hostapi.Flights]
+	crowds  memo.Batch[uint64, []hostapi.Crowd] // by incarnation
+}
+
+// InFlight lists the requests of all members.
+func (l *Lister) InFlight(ctx context.Context, none api.None) ([]hostapi.Flights, error) {
+	return l.flights.Do(ctx, none, func() ([]hostapi.Flights, error) { return l.readFlights(ctx) })
+}
+
+// readFlights leaves half of the cores to the services.
+func (l *Lister) readFlights(ctx context.Context) (list []hostapi.Flights, _ error) {
 	var readings []*reading
 	var group errgroup.Group
 	group.SetLimit((runtime.GOMAXPROCS(0) + 1) / 2)
@@ -59,7 +71,7 @@ func (l Lister) InFlight(ctx context.Context, _ api.None) (list []hostapi.Flight
 }
 
 // StillServed leaves out the requests of a member that has exited.
-func (l Lister) StillServed(_ context.Context, ids []token.RequestID) ([]token.RequestID, error) {
+func (l *Lister) StillServed(_ context.Context, ids []token.RequestID) ([]token.RequestID, error) {
 	return slices.DeleteFunc(ids, func(id token.RequestID) bool {
 		isServed, _ := members.Read(l.Members, uint64(id.Incarnation), func(m *members.Member) (bool, error) {
 			records, err := m.Local.CallRecords(m.Local)
