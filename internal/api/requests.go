@@ -16,6 +16,8 @@ type RequestList struct {
 	Requests []Request `json:"requests"`
 	// Cycles has the ids of each set of requests that are proven to wait for each other's locks. Each waits for the next.
 	Cycles [][]string `json:"cycles"`
+	// PossibleCycles are like those, but rest on a guess at who holds a lock, or at what a handler waits for.
+	PossibleCycles [][]string `json:"possible_cycles,omitempty"`
 	// Unlisted names the hosts and processes whose requests are missing, and says why.
 	Unlisted []Unlisted `json:"unlisted"`
 }
@@ -52,6 +54,8 @@ type Request struct {
 	Unproven bool `json:"unproven,omitempty"`
 	// WaitsFor is the id of the request that is proven to hold the lock which it waits for.
 	WaitsFor string `json:"waits_for,omitempty"`
+	// MayWaitFor is set in its place if that request may have let go of the lock for a while.
+	MayWaitFor string `json:"may_wait_for,omitempty"`
 }
 
 // Unlisted is a process, or with no Process a whole host.

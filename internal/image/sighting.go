@@ -15,6 +15,8 @@ type Sighting struct {
 	// Holds has the locks whose Unlock it has deferred, and Shares those whose RUnlock it has.
 	Holds  []uint64 `json:"holds,omitempty"`
 	Shares []uint64 `json:"shares,omitempty"`
+	// Doubted has those among them that it may have let go of for a while.
+	Doubted []uint64 `json:"doubted,omitempty"`
 }
 
 // States of a goroutine that waits for a lock.

@@ -62,29 +62,38 @@ func (c *Service) GetRequests(ctx context.Context, request api.RequestsRequest) 
 		paths[i] = root.descend()
 	}
 	list := api.RequestList{Requests: []api.Request{}, Cycles: [][]string{}, Unlisted: append([]api.Unlisted{}, found.unlisted...)}
-	holders := holdersOf(paths, found.took)
+	waits, proven, possible := cyclesOf(holdersOf(paths, found.took))
 	var innermost []stage
 	for i, p := range paths {
 		if !isWanted(found.roots[i]) {
 			continue
 		}
 		described := c.describe(p)
-		if holders[i] != nobody {
-			described.WaitsFor = found.roots[holders[i]].ID.String()
+		if h, isKnown := waits.holderFor(i); isKnown && h.isSure {
+			described.WaitsFor = found.roots[h.request].ID.String()
+		} else if isKnown {
+			described.MayWaitFor = found.roots[h.request].ID.String()
 		}
 		list.Requests, innermost = append(list.Requests, described), append(innermost, p.innermost())
 	}
-	for _, cycle := range cyclesOf(holders) {
-		var ids []string
-		for _, i := range cycle {
-			ids = append(ids, found.roots[i].ID.String())
-		}
-		if slices.ContainsFunc(cycle, func(i int) bool { return isWanted(found.roots[i]) }) {
-			list.Cycles = append(list.Cycles, ids)
-		}
-	}
+	list.Cycles = append(list.Cycles, found.namesIn(proven, isWanted)...)
+	list.PossibleCycles = found.namesIn(possible, isWanted)
 	c.addPlaces(ctx, &list, innermost)
 	return list, ctx.Err()
+}
+
+// namesIn returns the ids of the requests in each cycle that has a wanted one.
+func (s *survey) namesIn(cycles [][]int, isWanted func(root *hop) bool) (named [][]string) {
+	for _, cycle := range cycles {
+		var ids []string
+		for _, i := range cycle {
+			ids = append(ids, s.roots[i].ID.String())
+		}
+		if slices.ContainsFunc(cycle, func(i int) bool { return isWanted(s.roots[i]) }) {
+			named = append(named, ids)
+		}
+	}
+	return named
 }
 
 // addPlaces gives each request the line at which its innermost stage is.

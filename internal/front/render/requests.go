@@ -26,7 +26,7 @@ func (p *Printer) Requests(list api.RequestList, all bool) {
 		p.Linef("No such requests are in flight.")
 	}
 	sets := groupBy(requests, func(r api.Request) string {
-		return fmt.Sprint(r.Through, r.Function, r.File, r.Line, r.State, r.WaitsFor)
+		return fmt.Sprint(r.Through, r.Function, r.File, r.Line, r.State, r.WaitsFor, "?", r.MayWaitFor)
 	})
 	for _, awaitsLock := range []bool{true, false} { // long polls may be older, but are seldom the trouble
 		for _, set := range sets {
@@ -37,11 +37,10 @@ func (p *Printer) Requests(list api.RequestList, all bool) {
 	}
 	p.idleStreams(streams)
 	for _, cycle := range list.Cycles {
-		if len(cycle) == 1 {
-			p.Warnf("Deadlock: %s waits for a lock that it holds itself.", cycle[0])
-		} else {
-			p.Warnf("Deadlock: %s waits for %s, which waits for %s.", cycle[0], strings.Join(cycle[1:], ", which waits for "), cycle[0])
-		}
+		p.Warnf("Deadlock: %s.", cycleText(cycle))
+	}
+	for _, cycle := range list.PossibleCycles {
+		p.Warnf("Possible deadlock, not proven: %s.", cycleText(cycle))
 	}
 	for _, set := range groupBy(list.Unlisted, func(u api.Unlisted) string { return u.Why }) {
 		var names []string
@@ -50,6 +49,13 @@ func (p *Printer) Requests(list api.RequestList, all bool) {
 		}
 		p.Warnf("Not listed: %s: %s", Some(names, 8), set[0].Why)
 	}
+}
+
+func cycleText(ids []string) string {
+	if len(ids) == 1 {
+		return ids[0] + " waits for a lock that it holds itself"
+	}
+	return fmt.Sprintf("%s waits for %s, which waits for %[1]s", ids[0], strings.Join(ids[1:], ", which waits for "))
 }
 
 // isIdleStream reports whether a request is a stream that seems to wait for its next message.
@@ -75,6 +81,8 @@ func (p *Printer) requestSet(set []api.Request, all bool) {
 	}
 	if first.WaitsFor != "" {
 		p.Linef("    The lock is held by %s.", first.WaitsFor)
+	} else if first.MayWaitFor != "" {
+		p.Linef("    The lock may be held by %s, unless that has let go of it for a while.", first.MayWaitFor)
 	}
 	shown := set
 	if !all {

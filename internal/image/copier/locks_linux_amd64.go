@@ -4,6 +4,8 @@ package copier
 
 import (
 	"encoding/binary"
+	"path"
+	"slices"
 	"strings"
 
 	"lull.example/lull/internal/image"
@@ -20,8 +22,8 @@ var semaphores = map[string]uint64{image.AwaitsMutex: 4, image.AwaitsReaders: 8,
 type unlock uint8
 
 const (
-	noUnlock unlock = iota
-	writeUnlock
+	noUnlock    unlock = 0
+	writeUnlock unlock = 1 << iota
 	readUnlock
 )
 
@@ -71,38 +73,73 @@ func (s *Spotter) addLocks(seen *image.Sighting, g uint64, deferred []uint64) {
 			continue
 		}
 		entry, lock := wordOf(closure, 0), wordOf(closure, wordSize)
-		kind := ofFunction(s, &s.learnt.unlocks, entry, s.unlockIn)
+		kind := s.unlockerAt(entry).deferred
+		isDoubted := kind != noUnlock && s.mayHaveUnlocked(seen.Calls, entry, kind)
 		switch {
-		case lock == seen.Wants: // it may have let go of the lock for a while
+		case kind == noUnlock, isDoubted && lock == seen.Wants: // it is taking the lock back
+			continue
 		case kind == writeUnlock:
-			seen.Holds = append(seen.Holds, lock)
-		case kind == readUnlock:
+			seen.Holds, isDoubted = append(seen.Holds, lock), isDoubted || lock == seen.Wants
+		default:
 			seen.Shares = append(seen.Shares, lock)
+		}
+		if isDoubted {
+			seen.Doubted = append(seen.Doubted, lock)
 		}
 	}
 }
 
-// unlockIn looks at the function that the compiler has wrapped around a deferred call.
-func (s *Spotter) unlockIn(entry uint64) unlock {
-	const callOpcode, callSize, longestWrapper = 0xe8, 5, 256
+// mayHaveUnlocked reports whether one of a goroutine's calls may have let go of a lock, though its unlock is deferred
+// with a wrapper. Those of other packages are taken to unlock only their own.
+func (s *Spotter) mayHaveUnlocked(calls []uint64, wrapper uint64, kind unlock) bool {
+	owner := s.unlockerAt(wrapper).pkg
+	return slices.ContainsFunc(calls, func(call uint64) bool {
+		f := s.unlockerAt(call + s.c.bias)
+		return f.name == "sync.(*Cond).Wait" || f.pkg == owner && f.anywhere&kind != 0
+	})
+}
+
+// An unlocker is a function, and the unlocks that it makes.
+type unlocker struct {
+	name, pkg string
+	deferred  unlock // if the compiler has wrapped it around a deferred call
+	anywhere  unlock // each kind that it, or a call inlined in it, makes directly
+}
+
+func (s *Spotter) unlockerAt(pc uint64) unlocker {
+	return ofFunction(s, &s.learnt.unlocks, pc, s.findUnlocks)
+}
+
+func (s *Spotter) findUnlocks(inside uint64) (u unlocker) {
+	const callOpcode, callSize, longest = 0xe8, 5, 256 << 10
 	table := s.c.functionTable()
-	wrapper, found := table.Find(entry)
-	if !found || !strings.Contains(wrapper.Name(), ".deferwrap") {
-		return noUnlock
+	f, found := table.Find(inside)
+	if !found {
+		return u
 	}
-	code := make([]byte, min(wrapper.End-entry, longestWrapper))
-	_, _ = pages(s.readUnwritable).ReadAt(code, int64(entry-s.bias)) // the file has no traps, and what is not read has no calls
+	u.name = f.Name()
+	plain, _, _ := strings.Cut(u.name, "[")
+	folder, rest := path.Split(plain)
+	base, _, _ := strings.Cut(rest, ".")
+	u.pkg = folder + base
+	code := make([]byte, min(f.End-f.Entry, longest))
+	_, _ = pages(s.readUnwritable).ReadAt(code, int64(f.Entry-s.bias)) // the file has no traps, and what is not read has no calls
 	for at := 0; at+callSize <= len(code); at++ {
 		if code[at] != callOpcode {
 			continue
 		}
-		pc := entry + uint64(at)
-		target := pc + callSize + uint64(int32(binary.LittleEndian.Uint32(code[at+1:])))
-		if kind := unlockCalls[unlockCall{nameAt(&table, target), wrapper.InlinedDepth(pc)}]; kind != noUnlock {
-			return kind
+		pc := f.Entry + uint64(at)
+		callee := nameAt(&table, pc+callSize+uint64(int32(binary.LittleEndian.Uint32(code[at+1:]))))
+		for call, kind := range unlockCalls {
+			if call.callee != callee {
+				continue
+			}
+			if u.anywhere |= kind; strings.Contains(u.name, ".deferwrap") && call.inlined == f.InlinedDepth(pc) {
+				u.deferred = kind
+			}
 		}
 	}
-	return noUnlock
+	return u
 }
 
 // nameAt returns that of the function which begins at an address, or "".

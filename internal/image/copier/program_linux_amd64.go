@@ -54,7 +54,7 @@ type learnt struct {
 	calls      sync.Map // of []functab.Call, by address
 	shapes     sync.Map // of *shape, by the address of the type
 	interfaces sync.Map // of dynamicType, by the first word of an interface
-	unlocks    sync.Map // of unlock, by the address of a deferred function
+	unlocks    sync.Map // of unlocker, by an address in the function
 	starts     sync.Map // of the names of goroutines' first functions, by address
 	places     sync.Map // the breakpoints at which a thread has been copied, by address
 	bytes      atomic.Int64

@@ -28,12 +28,13 @@ export function requestsView() {
 }
 
 /** @param {RequestList} list */
-function requestTable({ requests, cycles, unlisted }) {
-  const inCycle = new Set(cycles.flat());
-  const places = [...Map.groupBy(requests ?? [], (r) => (inCycle.has(r.id) ? r.id : [r.stream, r.group, r.file, r.line, r.state, r.unproven, r.waits_for].join())).values()];
+function requestTable({ requests, cycles, possible_cycles: possible = [], unlisted }) {
+  const inCycle = new Set([...cycles, ...possible].flat());
+  const places = [...Map.groupBy(requests ?? [], (r) => (inCycle.has(r.id) ? r.id : [r.stream, r.group, r.file, r.line, r.state, r.unproven, r.waits_for, r.may_wait_for].join())).values()];
   places.sort(([a], [b]) => Number(Boolean(a.stream)) - Number(Boolean(b.stream))); // streams are old by design
   return [
     cycles.map((ids) => el("p", "warning", `Deadlock: ${ids.join(" waits for ")}, which waits for ${ids[0]}.`)),
+    possible.map((ids) => el("p", "warning", `Possible deadlock, not proven: ${ids.join(" waits for ")}, which waits for ${ids[0]}.`)),
     places.length === 0 ? note("No request matches.") : table(["Age", "Request", "Now at", ""], places.slice(0, listedPlaces).map(requestRow)),
     places.length > listedPlaces && note(`And ${count(places.length - listedPlaces, "more place")}. Filter by age or group.`),
     unlisted.slice(0, listedPlaces).map(({ host, process, why }) => el("p", "warning", `Not listed: ${process ?? `host ${host}`}: ${why}`)),
@@ -50,6 +51,7 @@ function requestRow([r, ...others]) {
       r.file ? [el("code", "", shortFunction(r.function)), " ", el("a", { href: link("code", r.group, { file: r.file, line: r.line }) }, position(r))] : "it moved too fast to be read",
       el("span", "aside faint", `${r.process}, ${r.state}`),
       r.waits_for && el("span", "aside warning", `waits for a lock that ${r.waits_for} holds`),
+      r.may_wait_for && el("span", "aside warning", `waits for a lock that ${r.may_wait_for} may hold`),
       r.unproven && el("span", "aside warning", "the request only started this goroutine")),
     snapshotButton({ request: r.id }, "Snapshot", "small"));
 }

@@ -1,0 +1,48 @@
+package requests
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+)
+
+func TestOnlyProvenCyclesAreDeadlocks(t *testing.T) {
+	o := threeDesks(t)
+	for i, name := range []string{"linger", "browse", "post", "reread", "interrupt", "hand", "lend/via/via/borrow"} {
+		o.send("/" + name + "/")
+		rig.Until(t, name+" is listed", func() bool { return len(o.list().Requests) == i+1 })
+	}
+	var list api.RequestList
+	names := map[string]string{}
+	rig.Until(t, "each waiter has a holder", func() bool {
+		list = o.list()
+		return len(list.Requests) == 7 && !slices.ContainsFunc(list.Requests, func(r api.Request) bool {
+			names[r.ID] = strings.Split(r.Operation, "/")[1]
+			return names[r.ID] != "linger" && r.WaitsFor+r.MayWaitFor == ""
+		})
+	})
+	spell := func(cycles [][]string) (spelt []string) {
+		for _, ids := range cycles {
+			var members []string
+			for _, id := range ids {
+				members = append(members, names[id])
+			}
+			spelt = append(spelt, strings.Join(slices.Sorted(slices.Values(members)), "+"))
+		}
+		slices.Sort(spelt)
+		return spelt
+	}
+	if got, want := fmt.Sprint(spell(list.Cycles), spell(list.PossibleCycles)), "[browse+post interrupt+reread] [hand lend]"; got != want {
+		t.Errorf("the proven and the possible cycles are %s, want %s", got, want)
+	}
+	for _, r := range list.Requests {
+		want := map[string]string{"browse": "post", "post": "browse", "reread": "interrupt", "interrupt": "reread", "hand": "hand"}[names[r.ID]]
+		if names[r.WaitsFor] != want {
+			t.Errorf("%s is said to wait for %q, want %q", names[r.ID], names[r.WaitsFor], want)
+		}
+	}
+}
