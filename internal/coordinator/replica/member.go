@@ -144,9 +144,16 @@ func (m *Member) Run(ctx context.Context, lead func(*Term) error) error {
 func (m *Member) stopAfterTerm(ctx context.Context) {
 	_ = m.Changed.Until(m.ctx, func() bool { return m.term.Load() == nil })
 	defer m.stop(ctx.Err())
-	if r := m.raft.Load(); r != nil && r.State() == raft.Leader && m.Voters() == MaxMembers {
-		time.AfterFunc(electionTimeout, func() { m.stop(ctx.Err()) }) // Raft may be waiting for the disk
-		_ = r.LeadershipTransfer().Error()                            // or else they hold an election
+	defer time.AfterFunc(leaseLimit, func() { m.stop(ctx.Err()) }).Stop() // Raft may be waiting for the disk
+	r := m.raft.Load()
+	if r == nil || m.Voters() < MaxMembers {
+		return
+	}
+	// Raft gives up after an electionTimeout, which busy cores can use up before anyone has been asked, or has heard.
+	for asked := r.transport.handovers.Load(); r.State() == raft.Leader && m.ctx.Err() == nil; notify.Sleep(m.ctx, pollPeriod/10) {
+		if r.transport.handovers.Load() == asked {
+			_ = r.LeadershipTransfer().Error() // or else they hold an election
+		}
 	}
 }
 

@@ -90,9 +90,12 @@ func (m *Member) admit(ctx context.Context, address string) (api.None, error) {
 	if len(members) >= MaxMembers {
 		return api.None{}, m.refuseFourth(members)
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*electionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, joinLimit)
 	defer cancel()
 	a, err := askStanding.Call(ctx, m.client(address), m.config.Address)
+	if ctx.Err() != nil { // it may only be slow, and asks again
+		return api.None{}, ctx.Err()
+	}
 	if err == nil && cmp.Or(a.Address, address) != address {
 		err = fmt.Errorf("from there, that address leads to the coordinator %s", a.Address)
 	}

@@ -61,6 +61,7 @@ type transport struct {
 	member    *Member
 	floor     entryID
 	calls     chan raft.RPC
+	handovers atomic.Uint64 // how often it has asked another to take over
 	heartbeat atomic.Pointer[func(raft.RPC)]
 }
 
@@ -300,5 +301,6 @@ func (*transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft
 }
 
 func (t *transport) TimeoutNow(_ raft.ServerID, to raft.ServerAddress, request *raft.TimeoutNowRequest, reply *raft.TimeoutNowResponse) error {
-	return send(t, takeOver, to, electionTimeout, request, reply)
+	t.handovers.Add(1)
+	return send(t, takeOver, to, leaseLimit, request, reply)
 }
