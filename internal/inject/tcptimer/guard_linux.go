@@ -108,7 +108,7 @@ func (g *Guard) Run(ctx context.Context) {
 		if slowed || stopped {
 			clear(g.open) // peers may have closed while the fleet ran
 		}
-		if real < nextScan && !stopped {
+		if hasWork := slow || hasLost || len(g.debts) > 0; !hasWork || real < nextScan && !stopped {
 			continue
 		}
 		if slow && g.isSlowNow() {

@@ -68,3 +68,25 @@ func TestTheGuardActsAsAPauseBegins(t *testing.T) {
 		})
 	}
 }
+
+// A stalledClock waits at its ceiling, with no hold.
+type stalledClock struct{ heldClock }
+
+func (c stalledClock) Now() (int64, bool) { return min(c.Real(), c.since), false }
+
+func (c stalledClock) Curve() clock.Curve {
+	return clock.Curve{Segments: []clock.Segment{{Rate: 1}, {Real: c.since, Fleet: c.since}}}
+}
+
+func TestTheGuardActsAsTheClockBeginsToLoseTime(t *testing.T) {
+	for phase := time.Duration(0); phase < scanGap+tick; phase += 7 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			stall, scans := time.Now().Add(time.Second+phase), make(chan time.Time, 100)
+			guard := Guard{Clock: stalledClock{heldClock{stall.UnixNano()}}, Members: func() []proc.ID { scans <- time.Now(); return nil }}
+			go guard.Run(t.Context())
+			if late := (<-scans).Sub(stall); late < 0 || late > 20*time.Millisecond {
+				t.Errorf("the first look came %v into the stall", late)
+			}
+		})
+	}
+}
