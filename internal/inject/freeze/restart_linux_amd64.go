@@ -152,16 +152,29 @@ func cutSleep(tid int) bool {
 	if proc.Peek(tid, regs.Rbp+x86.SliceCallAt, &call) != nil {
 		return false
 	}
+	// The call is made again with no time left. To give it a result now would hide a signal that comes in the pause.
+	var timeout uint64
 	switch call {
-	case unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP, unix.SYS_POLL, unix.SYS_PPOLL:
-		regs.Rax = 0
+	case unix.SYS_POLL:
+		regs.Rdx = 0
+	case unix.SYS_NANOSLEEP:
+		timeout = regs.Rdi
+	case unix.SYS_CLOCK_NANOSLEEP, unix.SYS_PPOLL:
+		timeout = regs.Rdx
 	case unix.SYS_FUTEX:
-		regs.Rax = ^uint64(unix.ETIMEDOUT - 1)
-	case unix.SYS_SELECT, unix.SYS_PSELECT6: // the kernel must clear their sets
-		_, err := unix.PtracePokeData(tid, uintptr(regs.R8), make([]byte, binary.Size(unix.Timespec{})))
-		return err == nil
+		timeout = regs.R10
+	case unix.SYS_SELECT, unix.SYS_PSELECT6:
+		timeout = regs.R8
 	default: // endSlice has ended most others
 		return false
+	}
+	if timeout != 0 {
+		if _, err := unix.PtracePokeData(tid, uintptr(timeout), make([]byte, binary.Size(unix.Timespec{}))); err != nil {
+			return false
+		}
+	}
+	if regs.Orig_rax = call; regs.Rax == restartBlock {
+		regs.Rax = restartUnlessHandled
 	}
 	return unix.PtraceSetRegs(tid, &regs) == nil
 }

@@ -72,3 +72,15 @@ func TestARousedSleeperEndsAPinnedHold(t *testing.T) {
 	}
 	must.Happen(t, "it sleeps on", func() bool { return awaitSleep(t, pid) > 800*time.Second })
 }
+
+func TestASignalInAPauseEndsARousedSleep(t *testing.T) {
+	pid, _ := startTimers(t, newPage(t, 0), "sleep")
+	awaitSleep(t, pid)
+	f := freeze.New()
+	defer f.Close()
+	must.Succeed(t, f.Freeze(t.Context(), pid))
+	f.Rouse(pid)
+	must.Succeed(t, unix.Kill(pid, unix.SIGTERM))
+	f.ThawAll()
+	must.Happen(t, "the sleep ends", func() bool { return proc.HasExited(pid) })
+}

@@ -45,7 +45,7 @@ func Postpone(pids []int) (resume func()) {
 
 // A timer is a copy of a descriptor, and its state as the pause began.
 type timer struct {
-	fd      int
+	pid, fd int
 	setting unix.ItimerSpec
 	unread  uint64
 }
@@ -62,7 +62,7 @@ func armedIn(pid int) (timers []timer) {
 		if kind, _ := os.Readlink(proc.Path(pid, "fd/"+entry.Name())); kind != "anon_inode:[timerfd]" {
 			continue
 		}
-		var t timer
+		t := timer{pid: pid}
 		number, _ := strconv.Atoi(entry.Name())
 		if t.fd, err = unix.PidfdGetfd(process, number, 0); err != nil {
 			continue
@@ -82,6 +82,9 @@ func armedIn(pid int) (timers []timer) {
 
 // set makes the timer as it was, but later by some time.
 func (t timer) set(later time.Duration) {
+	if stat, _ := proc.ReadStat(t.pid); stat.State != 't' { // the caller has stalled, and its freezer has thawed the process
+		return
+	}
 	t.setting.Value = unix.NsecToTimespec(t.setting.Value.Nano() + int64(later))
 	if unix.TimerfdSettime(t.fd, 0, &t.setting, nil) == nil && t.unread > 0 { // that has cleared them
 		const setTicks = 0x40085400

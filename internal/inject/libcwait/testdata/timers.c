@@ -33,11 +33,14 @@ static void overruns(void) {
 	counted >= 30 && counted <= most ? puts("ok") : printf("%ld ticks of %ld to %ld\n", counted, due, most);
 }
 
+static void ignore(int signal) {}
+
 int main(int count, char **words) {
 	setlinebuf(stdout);
 	if (strcmp(words[1], "overruns") == 0) {
 		overruns();
 	} else {
+		signal(SIGTERM, ignore);
 		puts("sleeping");
 		sleep(1000);
 	}
