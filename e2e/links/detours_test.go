@@ -12,7 +12,7 @@ import (
 
 func checkDetours(f *fleet) {
 	f.Admin.Do("break", "relay", "main.leaf", "--mine")
-	for _, route := range []string{"held:a", "old-request:a", "prefixed:a"} {
+	for _, route := range []string{"held:a", "old-request:a", "prefixed:a", "apart:a", "retried:a"} {
 		f.stopOn(route, func(int, *api.Hit) {
 			if frames := f.stack(""); !slices.ContainsFunc(frames, func(frame api.Frame) bool { return frame.Function == "main.door" && !frame.Unproven }) {
 				f.t.Errorf("%s does not lead to its request:%s", route, describe(frames))
@@ -70,6 +70,16 @@ func checkWaitingTrace(f *fleet) {
 	f.stopOn("unshelved:a", func(_ int, hit *api.Hit) {
 		if hit.Trace != traceOf(7) {
 			f.t.Errorf("the hit has the trace %q", hit.Trace)
+		}
+	})
+}
+
+func checkStepToLateConsumer(f *fleet) {
+	f.Admin.Do("break", "relay", "main.door", "--times", "1")
+	f.stopOn("behind:a", func(int, *api.Hit) {
+		f.Admin.Do("step", "--remote", "--wait", "30s")
+		if frames := f.stack(""); frames[0].Function != "main.onBehind" || !hasFunction(frames, "main.door") {
+			f.t.Errorf("the step ended in:%s", describe(frames))
 		}
 	})
 }

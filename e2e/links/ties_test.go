@@ -37,6 +37,7 @@ func TestTies(t *testing.T) {
 	for name, check := range map[string]func(*tiesFleet){
 		"ended-jobs": checkEndedJobs, "waiter": checkWaiter, "reused": checkReusedGoroutine, "others-job": checkOthersJob,
 		"reach": checkReach, "stack": checkClearedStack, "failures": checkFailures, "older-request": checkOlderRequest,
+		"streamed": checkStreamedBody, "turn": checkStepPastTurn,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f.t, f.Admin.T, f.client = t, t, &http.Client{Transport: new(http.Transport), Timeout: rig.Patience}
@@ -174,6 +175,28 @@ func checkOlderRequest(f *tiesFleet) {
 	f.Admin.Do("continue")
 	stepped()
 	failed()
+}
+
+func checkStreamedBody(f *tiesFleet) {
+	f.Admin.Do("break", "ties", "main.leaf")
+	if frames := f.stopOn("/streamed").Frames; !strings.HasSuffix(headings(frames)[0], "ties") {
+		f.t.Errorf("the reader of a body is not its caller:%s", describe(frames))
+	}
+}
+
+func checkStepPastTurn(f *tiesFleet) {
+	f.Admin.Do("break", "ties", "main.leaf", "--mine", "--times", "1")
+	answer := f.post("/turn", "Lull-Tag", "admin")
+	f.Admin.Wait()
+	for hasLeft := false; !hasLeft; {
+		note := rig.Ask[api.FleetState](f.Admin, "next").Hit.Note
+		frames := rig.Ask[api.Stack](f.Admin, "stack").Frames
+		if hasLeft = headings(frames)[0] == "untraced"; hasLeft != strings.Contains(note, "no longer works on") {
+			f.t.Fatalf("the step has the note %q in:%s", note, describe(frames))
+		}
+	}
+	f.Admin.Do("continue")
+	answer()
 }
 
 func TestANameWithAnothersTagIsRefused(t *testing.T) {

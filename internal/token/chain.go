@@ -98,7 +98,7 @@ func (p *Process) Trace(addr uint64, contexts ...uint64) (Chain, error) {
 // left it open. The link may come from the network. It fails with ErrReturned or ErrShared.
 func (p *Process) Resolve(link Link) (Chain, error) {
 	p = p.walk()
-	if link.isMessage() {
+	if link.IsMessage() {
 		return p.resolveMessage(link)
 	}
 	opener, err := p.recordOf(link)

@@ -24,7 +24,11 @@ func MarkOf(step uint64) Mark { return Mark(step<<8|(step%255+1)) &^ abi.LullHei
 func (m Mark) WithHeirs() Mark { return m | abi.LullHeirs }
 
 // IsIn reports whether a call carries the mark, and not that of a step shortly before.
-func (m Mark) IsIn(t Token) bool { return t.Step == uint8(m) }
+func (m Mark) IsIn(t Token) bool {
+	number := t.Caller.wire().Call % (1 << abi.LullNumberBits)
+	namesStep := t.Via == ViaQueue && number&abi.LullStepped != 0
+	return t.Step == uint8(m) && (!namesStep || number == abi.LullSteppedNumber(number, uint64(m)))
+}
 
 // NextStep returns the first number after the last whose mark a call can tell from those of some steps, if there is one.
 func NextStep(last uint64, beside []uint64) uint64 {

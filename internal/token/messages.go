@@ -43,7 +43,8 @@ type Sent struct {
 // IsCutShort reports whether outer frames may be missing.
 func (s *Sent) IsCutShort() bool { return len(s.Returns) == abi.LullStackDepth }
 
-func (l Link) isMessage() bool { return l.wire().Call&abi.LullMessageBit != 0 }
+// IsMessage reports whether the link names a message, and not a call.
+func (l Link) IsMessage() bool { return l.wire().Call&abi.LullMessageBit != 0 }
 
 // note is an abi.LullNote.
 type note struct {

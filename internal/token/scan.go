@@ -155,7 +155,7 @@ func (p *Process) Footprint(call Link, goroutines []uint64, note func(addr, size
 	if opener, err := p.recordOf(call); err == nil {
 		goroutines = append([]uint64{opener.Addr}, goroutines...)
 	}
-	if call.isMessage() {
+	if call.IsMessage() {
 		chain, _ := p.resolveMessage(call)
 		for _, g := range chain.Goroutines {
 			goroutines = append(goroutines, g.Addr)

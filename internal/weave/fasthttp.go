@@ -18,6 +18,9 @@ var fasthttpPlan = plan{
 		{in: "RequestCtx.Error", at: entry, code: "lullAnswer($1, $0)"},
 		{in: "HostClient.doNonNilReqResp", at: entry, code: "if log := lullStartOwnLog(); log != 0 { return $recv.lullLogCall(log, $0, $1) }"},
 		{in: "HostClient.doNonNilReqResp", at: entry, code: "defer lullSent($0, lullSend($0, $recv.Addr))"},
+		// A client gives one of these two, by its version, a body that the program will read as a stream.
+		{in: "newCloseReader", at: entry.ifAny(), code: "if end := $1; end != nil { body := lullOpenBody($0); $0, $1 = body, func() error { body.close(); return end() } }"},
+		{in: "newCloseReaderWithError", at: entry.ifAny(), code: "if end := $1; end != nil { body := lullOpenBody($0); $0, $1 = body, func(err error) error { body.close(); return end(err) } }"},
 		{in: "RequestHeader.Write", at: entry, code: "if $recv.lullCalls { return $recv.lullWrite($0) }"},
 	},
 }

@@ -25,7 +25,6 @@ var natsPlan = plan{
 		{in: "Conn.publish", at: beforeEach("nc.OutMsgs++"), code: "$recv.OutBytes -= lull.addedBytes()"},
 		{in: "Conn.publish", at: returns, code: "lull.finish($last)"},
 		{in: "js.PublishMsg", at: entry, code: storing},
-		{in: "js.PublishMsgAsync", at: entry, code: storing},
 		{in: "Conn.request", at: entry, code: "defer $recv.lullRequest(nil, $0).End()"},
 		{in: "Conn.requestWithContext", at: entry, code: "defer $recv.lullRequest($0, $1).End()"},
 		{in: "Conn.respHandler", at: entry, code: "$0.lullCutTail()"},
@@ -38,18 +37,27 @@ var natsPlan = plan{
 		{in: "DecodeHeadersMsg", at: entry, code: "if $0 != nil { if $0 = lullWithoutToken($0); $0 == nil { return nil, nil } }"},
 		{in: "Conn.waitForMsgs", at: insteadOf("mcb"), code: "lullHandler(mcb).handle"},
 	},
-}
+}.with(retryHooks("js.*")...)
 
 var jetStreamPlan = plan{
 	transport: "NATS JetStream",
-	added:     []string{"nats_jetstream.go"},
+	added:     []string{"message.go", "nats_jetstream.go"},
 	hooks: []hook{
 		{in: "jetStream.PublishMsg", at: entry, code: storing},
-		{in: "jetStream.PublishMsgAsync", at: entry, code: storing},
 		// A consumer must count a pull's bytes as the server does, or it would wait for some that never come.
 		{in: "pullSubscription.decrementPendingMsgs", at: insteadOf("msg.Size"), code: "msg.LullSizeWithToken"},
 		{in: "pullConsumer.fetch", at: insteadOf("msg.Size"), code: "msg.LullSizeWithToken"},
 	},
+}.with(retryHooks("jetStream.*")...)
+
+// retryHooks keep the sender of an asynchronous publish, which a timer's goroutine may try again.
+func retryHooks(methods string) []hook {
+	return []hook{
+		{in: "pubAckFuture", at: lastField, code: "lull *lullSent"},
+		{in: methods, at: entry.beside("pubAckFuture"), code: storing + "; defer lullCarry(nil)"},
+		{in: methods, at: after("pubAckFuture"), code: "$lhs.lull = lullFollow(nil)"},
+		{in: methods, at: afterEach("reply = paf.reply").ifAny(), code: "lullCarry(paf.lull)"},
+	}
 }
 
 var franzPlan = plan{
@@ -74,8 +82,8 @@ var kafkaGoPlan = plan{
 		{in: "Writer", at: lastField, code: questionsField},
 		{in: "writeBatch", at: lastField, code: "lull lullFollowed; lullTopic string"},
 		{in: "Batch", at: lastField, code: topicsField},
-		{in: "Writer.WriteMessages", at: before("batchMessages"), code: "lullBeginBatching($0)"},
-		{in: "Writer.WriteMessages", at: after("batchMessages"), code: "lullEndBatching()"},
+		{in: "Writer.WriteMessages", at: before("batchMessages"), code: "lullFollow($0)"},
+		{in: "Writer.WriteMessages", at: after("batchMessages"), code: "lullCarry(nil)"},
 		{in: "partitionWriter.newWriteBatch", at: after("newWriteBatch"), code: "$lhs.lullTopic = $recv.meta.topic"},
 		{in: "writeBatch.add", at: afterEach("b.msgs = append(b.msgs, msg)"), code: "$recv.lullNote()"},
 		{in: "partitionWriter.writeBatch", at: insteadOf("ptw.w.produce"), code: "ptw.w.lullProduce"},

@@ -168,6 +168,12 @@ func (c *Service) watchStep(s *floor.Step) {
 		switch {
 		case s.IsRecorded() && fleetTime().Sub(began) >= recordedStepTime:
 			why = fmt.Sprintf("its goroutine was still waiting after %v of fleet time", recordedStepTime)
+		case idle >= idleChecks && c.hasWaitingMessage(s):
+			if fleetTime().Sub(began) < s.Patience {
+				idle = 0
+				continue
+			}
+			why = fmt.Sprintf("after %v of fleet time, no consumer was known to have taken its request's message; --wait gives a step longer", s.Patience)
 		case idle >= idleChecks:
 			why = "it lost its request on the way to " + destinationOf(s.Course) + ": either that request ended, or its work went on where a step " +
 				"cannot follow, as in a goroutine with no context or in another request's handler; a breakpoint would stop there"

@@ -1,6 +1,7 @@
 package step
 
 import (
+	"cmp"
 	"slices"
 
 	"lull.example/lull/internal/hostapi"
@@ -30,7 +31,7 @@ func (l *Leg) ends() (ends []hostapi.LegEnd) {
 			end.Line = site.Line
 		}
 		if l.goroutines[0] == l.goroutine {
-			end.Serving = l.serving
+			end.Serving = cmp.Or(l.serving, l.message)
 		}
 		ends = append(ends, end)
 	}

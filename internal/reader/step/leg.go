@@ -28,6 +28,9 @@ type Leg struct {
 	// serving, if it is not zero, is a request that has no frame of the program's own. The leg lasts only while its goroutine serves that.
 	serving uint64
 
+	// message, if it is not zero, is the request that stands for the message which the goroutine had as the step began.
+	message uint64
+
 	// answering is the request whose handler the goroutine ran as the step began, if any. What proves that may be gone as it returns.
 	answering answering
 
@@ -86,6 +89,9 @@ func (p *Process) fromHit(hit trap.Hit, kind api.StepKind) (*Leg, hostapi.Progre
 		progress, err := l.arriveAs(g, stop.Depth, stop.Line)
 		l.describe(g)
 		return l, progress, err
+	}
+	if chain, err := l.Request(g, false); err == nil && chain.Request.IsMessage() && chain.Request.Handler == l.goroutine {
+		l.message = chain.Inbound
 	}
 	l.planWaiter(l.waiters(g)...)
 	l.scope, l.answering = l.scopeOf(g, g.Top, kind == api.StepOut), l.answeringOf(g)
@@ -147,7 +153,18 @@ func (l *Leg) describe(g *Goroutine) {
 	f := g.Frames[min(l.plan.Depth, len(g.Frames)-1)]
 	l.plan.At = l.frameAt(f, cmp.Or(l.plan.Line, f.Line), g.Owner.ID)
 	l.plan.At.LineInferred = l.plan.At.LineInferred && l.deadEnd(g) == ""
-	l.plan.Note = cmp.Or(l.deadEnd(g), l.plan.Note)
+	l.plan.Note = cmp.Or(l.deadEnd(g), l.plan.Note, l.leftMessage(g))
+}
+
+// leftMessage says so if the step has outlasted the work on its message, as it does at the end of a turn of a consumer's loop.
+func (l *Leg) leftMessage(g *Goroutine) string {
+	if l.message == 0 || g.name() != l.goroutine {
+		return ""
+	}
+	if chain, err := l.Request(g, false); err == nil && chain.Inbound == l.message {
+		return ""
+	}
+	return "the goroutine no longer works on just the message that it had, so what follows may be for other requests"
 }
 
 func (p *Process) frameAt(f stack.Frame, line int, goroutine int64) api.Frame {

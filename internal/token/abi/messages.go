@@ -26,6 +26,16 @@ const (
 	LullStackDepth = 63
 )
 
+// LullStepped is the highest bit of a message's number. It is set if a step follows the message.
+const LullStepped = 1 << (LullNumberBits - 1)
+
+// LullSteppedNumber puts the second and third bytes of a step's mark in a message's number. A
+// token has only the first, and a stored message may come again when a later step has the same.
+func LullSteppedNumber(number, mark uint64) uint64 {
+	const counted = LullStepped >> 16
+	return LullStepped | uint64(uint16(mark>>8))*counted | number%counted
+}
+
 // A LullOutbox is what a process remembers of its messages.
 type LullOutbox struct {
 	Count uint64

@@ -36,9 +36,9 @@ type lullAnswer struct {
 	value interface{} // nil if the broker did not say
 }
 
-// answer returns a recent result of ask, or nil. All the messages that wait for one question share its timeout.
-func (all *lullQuestions) answer(matter string, timeout time.Duration, ask func() interface{}) interface{} {
-	q := all.current(matter, ask)
+// answer returns a result of ask, or nil. It asks again once the last has had its life. All the messages that wait for one question share its timeout.
+func (all *lullQuestions) answer(matter string, life, timeout time.Duration, ask func() interface{}) interface{} {
+	q := all.current(matter, life, ask)
 	timer := time.NewTimer(timeout - time.Since(q.asked))
 	defer timer.Stop()
 	select {
@@ -54,11 +54,11 @@ func (all *lullQuestions) answer(matter string, timeout time.Duration, ask func(
 	return nil
 }
 
-func (all *lullQuestions) current(matter string, ask func() interface{}) *lullQuestion {
+func (all *lullQuestions) current(matter string, life time.Duration, ask func() interface{}) *lullQuestion {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	last := all.last[matter]
-	if last != nil && (!last.isDone() || time.Since(last.asked) < lullAnswerLife) {
+	if last != nil && (!last.isDone() || time.Since(last.asked) < life) {
 		return last
 	}
 	q := &lullQuestion{lullAnswer: lullAnswer{asked: time.Now()}, done: make(chan struct{})}

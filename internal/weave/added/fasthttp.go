@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"io"
 	"runtime"
 	"strconv"
 	"strings"
@@ -200,6 +201,26 @@ func lullSent(req *Request, outer runtime.LullCall) {
 	if lullEnd(outer); req != nil {
 		req.Header.lullCalls = false
 	}
+}
+
+// A lullBody keeps its call open until it is closed.
+type lullBody struct {
+	lullCall
+	stream io.Reader
+}
+
+func lullOpenBody(stream io.Reader) *lullBody {
+	runtime.LullKeepOpen(false)
+	return &lullBody{lullCall{runtime.LullCurrent()}, stream}
+}
+
+func (b *lullBody) Read(to []byte) (int, error) {
+	defer lullEnd(b.resume())
+	size, err := b.stream.Read(to)
+	if err != nil {
+		b.close()
+	}
+	return size, err
 }
 
 // lullWrite writes the header of a call that this goroutine is inside, with its token.

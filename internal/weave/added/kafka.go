@@ -23,7 +23,7 @@ const (
 type lullSettings map[string]string
 
 func (all *lullQuestions) settingsOf(topic string, ask func(names []string) lullSettings) lullSettings {
-	settings, _ := all.answer(topic, lullTopicTimeout, func() interface{} {
+	settings, _ := all.answer(topic, lullAnswerLife, lullTopicTimeout, func() interface{} {
 		if settings := ask([]string{lullMaxBatchSetting, lullRetentionSetting}); settings != nil {
 			return settings
 		}

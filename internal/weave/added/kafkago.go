@@ -15,16 +15,6 @@ func (m *Message) LullMessage() *sync.LullMessage {
 	return sync.Lull.InTopic(m.Topic, m.Offset)
 }
 
-// lullBeginBatching comes before this goroutine adds its messages to batches.
-func lullBeginBatching(ctx context.Context) {
-	if call := sync.Lull.Send(ctx); call.ID != 0 {
-		followed := call
-		sync.Lull.Carry(&followed)
-	}
-}
-
-func lullEndBatching() { sync.Lull.Carry(nil) }
-
 // lullFollowed has the messages of a batch that lull follows, by index.
 type lullFollowed map[int]sync.LullSending
 

@@ -54,7 +54,10 @@ func (nc *Conn) lullStreamsTakeToken(subject string, isStored bool) bool {
 	if !isUp || !mayHaveStreams && !isStored {
 		return isUp
 	}
-	list, isKnown := nc.lull.answer(lullListSubject, lullListTimeout, nc.lullListStreams).(lullStreamList)
+	list, isKnown := nc.lull.answer(lullListSubject, lullAnswerLife, lullListTimeout, nc.lullListStreams).(lullStreamList)
+	if isKnown && isStored && !list.has(subject) { // the stream may be newer than the list
+		list, isKnown = nc.lull.answer(lullListSubject, lullAnswerLife/10, lullListTimeout, nc.lullListStreams).(lullStreamList)
+	}
 	isListed, hasLimitedCopy := false, false
 	for _, stream := range list.Streams {
 		s := stream.Config
@@ -68,6 +71,15 @@ func (nc *Conn) lullStreamsTakeToken(subject string, isStored bool) bool {
 		return !hasLimitedCopy
 	}
 	return isKnown && !isStored
+}
+
+func (list lullStreamList) has(subject string) bool {
+	for _, stream := range list.Streams {
+		if stream.Config.stores(subject) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s lullStream) stores(subject string) bool {

@@ -45,6 +45,8 @@ type lullPrivate struct {
 	endedTurn uint32
 	// request is the server's own value for the request that it handles.
 	request any
+	// sendsFor is the request in the context of the function that is about to send a message.
+	sendsFor *LullInbound
 	// complaint is from a goroutine that runs the handler in its place.
 	complaint atomic.Pointer[lullComplaint]
 }

@@ -65,11 +65,10 @@ func (m LullMessages) note(ctx LullContext, anyRequest bool) (call LullCall) {
 	if !m.MayMark() || gp.lull.Sheltered != 0 {
 		return call
 	}
-	var named *LullInbound
+	named := lullPrivateOf(gp).sendsFor
+	lullPrivateOf(gp).sendsFor = nil
 	if ctx != nil {
-		if named, _ = ctx.Value(LullKey{}).(*LullInbound); named == nil {
-			named = LullHeldBy(ctx)
-		}
+		named = lullRequestIn(ctx)
 	}
 	in, proven := lullClaim(gp, named)
 	call = LullCall{Serving: in, LullCallTraits: LullCallTraits{Step: lullStepOf(gp, in, proven), Proven: proven}}
@@ -77,13 +76,18 @@ func (m LullMessages) note(ctx LullContext, anyRequest bool) (call LullCall) {
 		return LullCall{}
 	}
 	box := lullOutbox()
-	number := atomic.Xadd64(&box.Count, 1) % (1 << LullNumberBits)
+	number := atomic.Xadd64(&box.Count, 1) % LullStepped
+	if call.Step != 0 {
+		number = LullSteppedNumber(number, lullSteps[call.Step])
+	}
 	id := LullMessageBit | lullNoteStack(box)<<LullNumberBits | number
 	note := &box.Notes[number%LullMaxNotes]
 	atomic.Store64(&note.ID, 0)
 	note.Serving, note.Sender, note.Proven, note.Handles = in, uintptr(unsafe.Pointer(gp)), proven, gp.lull.Record.Handler
 	atomic.Store64(&note.ID, id)
-	call.ID = id
+	if call.ID = id; call.Step != 0 {
+		lullMarked[atomic.Xadd64(&lullCore.Marks, 1)%LullMaxMarked] = LullMarkedCall{ID: id, Step: lullSteps[call.Step]}
+	}
 	return call
 }
 
@@ -127,9 +131,12 @@ func lullNoteStack(box *LullOutbox) uint64 {
 	return 0
 }
 
-// Awaited returns the message that this goroutine has begun to wait on, or else a new one.
+// Awaited returns the message that this goroutine has begun to wait on or carries, or else a new one.
 func (m LullMessages) Awaited() LullCall {
 	if call := &getg().lull.Record.Call; call.ID&LullMessageBit != 0 {
+		return *call
+	}
+	if call := m.Carried(); call != nil {
 		return *call
 	}
 	return m.Send(nil)
@@ -324,6 +331,25 @@ func (LullMessages) Work() *LullInbound { return lullWork() }
 func (LullMessages) Resume(before *LullInbound) { lullResume(before) }
 
 // These are for the program's own code. See package keep.
+
+// lullSendFor gives a context to this goroutine's next message, if that has none. Nil takes it back.
+//
+//go:linkname lullSendFor
+func lullSendFor(ctx LullContext) {
+	if (LullMessages{}).MayMark() {
+		lullPrivateOf(getg()).sendsFor = lullRequestIn(ctx)
+	}
+}
+
+func lullRequestIn(ctx LullContext) *LullInbound {
+	if ctx == nil {
+		return nil
+	}
+	if in, _ := ctx.Value(LullKey{}).(*LullInbound); in != nil {
+		return in
+	}
+	return LullHeldBy(ctx)
+}
 
 //go:linkname lullWork
 func lullWork() *LullInbound { return getg().lull.Serving }

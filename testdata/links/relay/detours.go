@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
 )
 
 // A holder has a request, as a framework's context does, and passes on none of its values.
@@ -17,7 +18,23 @@ type holder struct {
 	request *http.Request
 }
 
-func startDetours(conn *nats.Conn) {
+func startDetours(conn *nats.Conn, js jetstream.JetStream) {
+	ways["apart"] = func(ctx context.Context, to, job string) error {
+		go announce(ctx, conn, to+".request", job)
+		return nil
+	}
+	ways["retried"] = func(ctx context.Context, _, job string) error {
+		must(js.PublishAsync(name+".retried", []byte(job), jetstream.WithRetryAttempts(1000), jetstream.WithRetryWait(time.Second)))
+		stream := must(js.CreateStream(ctx, jetstream.StreamConfig{Name: name + "-retried", Subjects: []string{name + ".retried"}}))
+		_, err := must(stream.CreateConsumer(ctx, jetstream.ConsumerConfig{})).Consume(onStored)
+		return err
+	}
+	must(conn.Subscribe(name+".behind", onBehind))
+	ways["behind"] = func(_ context.Context, to, job string) error {
+		sent := make(chan error)
+		time.AfterFunc(0, func() { sent <- conn.Publish(to+".behind", nil) }) // for no request
+		return errors.Join(<-sent, conn.Publish(to+".behind", []byte(job)))
+	}
 	ways["held"] = func(ctx context.Context, to, job string) error {
 		held, result := &holder{context.Background(), new(http.Request).WithContext(ctx)}, make(chan error)
 		go func() { result <- ways["request"](held, to, job) }()
@@ -67,4 +84,17 @@ func startDetours(conn *nats.Conn) {
 func onShelved(m *nats.Msg, done chan struct{}) {
 	seeNoToken(m.Header)
 	close(done)
+}
+
+func announce(ctx context.Context, conn *nats.Conn, subject, job string) {
+	check(errors.Join(ctx.Err(), conn.Publish(subject, []byte(job))))
+}
+
+// onBehind keeps the message after an empty one waiting for longer than a step looks for a request that is nowhere.
+func onBehind(m *nats.Msg) {
+	if len(m.Data) == 0 {
+		time.Sleep(2500 * time.Millisecond)
+		return
+	}
+	work(m.Data)
 }

@@ -41,7 +41,7 @@ func startNATS(address string) {
 	go eachFetched(consumer("fetch", -1))
 	startArchive(conn, js)
 	startKeepers(conn)
-	startDetours(conn)
+	startDetours(conn, js)
 	check(conn.Flush())
 
 	ways["request"] = func(ctx context.Context, to, job string) error {

@@ -40,7 +40,7 @@ func startEntries() {
 		awaited <- struct{}{}
 		check((<-futures).Error())
 	})
-	for path, consume := range map[string]func(done chan struct{}){"/in-head": consumeInHead, "/reused": consumeAndEnd} {
+	for path, consume := range map[string]func(done chan struct{}){"/in-head": consumeInHead, "/turn": consumeOneTurn, "/reused": consumeAndEnd} {
 		begun, done := make(chan struct{}), make(chan struct{})
 		go func() {
 			<-begun
@@ -85,3 +85,10 @@ func startChores(entry *raft.Log, done chan struct{}) {
 }
 
 func look(entry *raft.Log) { runtime.KeepAlive(entry) }
+
+func consumeOneTurn(done chan struct{}) {
+	for _, entry := range []*raft.Log{<-applied, {}} {
+		leaf(entry.Type.String())
+	}
+	close(done)
+}

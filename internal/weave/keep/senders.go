@@ -1,0 +1,76 @@
+package keep
+
+// Some libraries send a message with no context. These edits give the runtime the context of the function that calls them.
+
+import (
+	"go/ast"
+	"go/types"
+	"regexp"
+	"slices"
+)
+
+// senderSupport is the part of Support that these edits need.
+const senderSupport = `
+//go:linkname lullSendFor runtime.lullSendFor
+func lullSendFor(context interface{ Value(interface{}) interface{} })
+`
+
+// contextlessSend matches the full names of those libraries' methods.
+var contextlessSend = regexp.MustCompile(`^\(\*?github\.com/(nats-io/nats\.go|IBM/sarama|hashicorp/raft)\b.*\)\.(Publish\w*|Request(Msg)?|SendMessages?|Input|Apply(Log)?)$`)
+
+// sender edits a function that has one context among its arguments.
+func (m *messageEditor) sender(head ast.Node, signature *ast.FuncType, body *ast.BlockStmt) {
+	var contexts []string
+	for _, field := range signature.Params.List {
+		for _, name := range field.Names {
+			if name.Name != "_" && isContext(m.Defs[name]) {
+				contexts = append(contexts, name.Name)
+			}
+		}
+	}
+	if len(contexts) != 1 || m.mayServeOthers(body, contexts[0]) {
+		return
+	}
+	edits := len(m.late)
+	eachStatement(body, func(stmt ast.Stmt) {
+		if !is[*ast.CaseClause](stmt) && !is[*ast.CommClause](stmt) && m.sends(stmt) {
+			m.late = append(m.late, Edit{At: stmt.Pos(), Text: "lullSendFor(" + contexts[0] + "); "})
+		}
+	})
+	if len(m.late) > edits {
+		m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, "defer lullSendFor(nil); ")})
+	}
+}
+
+func isContext(v types.Object) bool {
+	return v != nil && isKnown(v.Type()) && types.TypeString(v.Type(), nil) == "context.Context"
+}
+
+// mayServeOthers reports whether a function may be a worker's loop, whose context is only that of its
+// starter. It is also true where the edits would not compile: at a label, or if the name gets another type.
+func (m *messageEditor) mayServeOthers(body *ast.BlockStmt, context string) bool {
+	return slices.ContainsFunc(slices.Collect(ast.Preorder(body)), func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.RangeStmt:
+			return !isKnown(m.TypeOf(node.X)) || !is[*types.Slice](m.TypeOf(node.X).Underlying())
+		case *ast.Ident:
+			v, isDeclared := m.Defs[node]
+			return isDeclared && node.Name == context && !isContext(v)
+		}
+		return is[*ast.ForStmt](node) || is[*ast.LabeledStmt](node)
+	})
+}
+
+// sends reports whether a statement calls such a method outside its blocks.
+func (m *messageEditor) sends(stmt ast.Stmt) (found bool) {
+	var visit func(ast.Node) bool
+	visit = func(node ast.Node) bool {
+		if name, ok := node.(*ast.Ident); ok {
+			method, ok := m.Uses[name].(*types.Func)
+			found = found || ok && contextlessSend.MatchString(method.FullName())
+		}
+		return inHead(node, visit)
+	}
+	ast.Inspect(stmt, visit)
+	return found
+}
