@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"lull.example/lull/bench/stage"
@@ -34,7 +35,7 @@ type engineer struct {
 
 // An attempt is one snapshot. Its times count from `break`, and are zero for what never happened.
 type attempt struct {
-	hit                 string
+	hit, owner          string
 	armed, listed, read time.Duration
 	printing            time.Duration // by itself
 	flaw                error         // why it is not whole
@@ -56,7 +57,7 @@ func (o options) hire(ctx context.Context, fleet *stage.Stage, name string) (eng
 
 // takeSnapshot makes a record, unless steps is zero.
 func (e engineer) takeSnapshot(ctx context.Context, steps int) attempt {
-	a := attempt{steps: steps}
+	a := attempt{steps: steps, owner: e.name}
 	ctx, cancel := context.WithTimeout(ctx, attemptLimit)
 	defer cancel()
 	a.flaw = e.try(ctx, &a)
@@ -72,6 +73,7 @@ func (e engineer) try(ctx context.Context, a *attempt) error {
 	}
 	a.armed = time.Since(began)
 	a.order = firstOrder + breakpoint.ID
+	senders.Store(strconv.Itoa(a.order), e.name)
 	hit, err := e.sendUntilHit(ctx, a, breakpoint.ID)
 	if err != nil {
 		return fmt.Errorf("no hit was listed: %w", err)
@@ -137,11 +139,17 @@ func (e engineer) awaitHits(ctx context.Context, request api.HitsRequest, answer
 	}
 }
 
+// senders has the name of the engineer who sent each order.
+var senders sync.Map
+
 var errAnothers = errors.New("it is of another request")
 
 func (a *attempt) checkOrder(ctx context.Context, lull *rpc.Client) error {
 	shown, err := insist(ctx, api.Eval, lull, api.EvalRequest{Scope: api.Scope{Hit: a.hit}, Expr: "parcel.Order"})
 	if err == nil && shown.Value != strconv.Itoa(a.order) {
+		if sender, _ := senders.Load(shown.Value); sender == a.owner { // which --mine rightly matches
+			return errors.New("it is of another of its owner's requests")
+		}
 		return fmt.Errorf("%w, with the order %s", errAnothers, shown.Value)
 	}
 	return err
