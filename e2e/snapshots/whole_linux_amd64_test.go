@@ -83,7 +83,6 @@ func TestASavedSnapshotHasItsBuildsSource(t *testing.T) {
 	b := rig.Ask[api.Breakpoint](u, "break", "attic", "main.visit", "--snapshot")
 	rig.Must(f.Hosts[0].Launch("attic", "attic", rig.Program("go", "e2e/snapshots/testdata/attic"), "0"))
 	hit := awaitStored(u, awaitHits(u, b.ID)[0])
-	rig.Until(t, "its source is kept", func() bool { return len(rig.Must(filepath.Glob(filepath.Join(u.Home, "sources", "*.libraries")))) > 0 })
 	u.Do("save", "--hit", hit.ID, file)
 	has(t, u.Do("open", file, "print", "time.Kitchen"), "3:04PM")
 }

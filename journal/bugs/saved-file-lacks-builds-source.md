@@ -4,7 +4,7 @@ Found by a model tester of the operator's tools. They worked in the fleet, and n
 
 **Cause.** They come from the build's source, which the file did not have.
 
-**Fix.** It has the source that the coordinator has kept by then.
+**Fix.** It has the source that the coordinator keeps. That alone was not enough, since the libraries' files take some seconds to come. So `save` waits for them.
 
 **Cost.** The file is larger, and shows the program's whole source to whoever has it.
 

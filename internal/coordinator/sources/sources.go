@@ -46,7 +46,7 @@ type Service struct {
 	Blobs     *blobs.Store
 	Reach     *reach.Service
 
-	begun  sync.Map // of the builds that are being kept, or have been
+	begun  sync.Map // by build that is being kept, or has been: a channel that is closed once that attempt has ended
 	late   sync.Map // by build: the incarnation whose host no longer knew where to look
 	pruned time.Time
 }
@@ -85,11 +85,13 @@ func (c *Service) begin(ctx context.Context, process hosts.Resident) {
 	if process.Link.Ctx.Err() != nil {
 		return
 	}
-	if _, begun := c.begun.LoadOrStore(process.Build, true); begun {
+	ended := make(chan struct{})
+	if _, begun := c.begun.LoadOrStore(process.Build, ended); begun {
 		return
 	}
 	go func() {
 		err := c.keep(ctx, process)
+		close(ended)
 		if err == nil {
 			return
 		}
@@ -99,6 +101,17 @@ func (c *Service) begin(ctx context.Context, process hosts.Resident) {
 		notify.Sleep(ctx, sourcesAgain)
 		c.begun.Delete(process.Build)
 	}()
+}
+
+// Await waits until a build's source has been copied, as far as it can be. The copying lasts until term ends.
+func (c *Service) Await(ctx, term context.Context, build string) error {
+	for _, process := range c.Hosts.Residents(func(p api.Process) bool { return p.Build == build }) {
+		c.begin(term, process)
+	}
+	if ended, begun := c.begun.Load(build); begun {
+		return notify.Await(ctx, ended.(chan struct{}))
+	}
+	return nil
 }
 
 func (c *Service) keep(ctx context.Context, process hosts.Resident) error {

@@ -189,6 +189,8 @@ type Service struct {
 	Reach     *reach.Service
 	Stacks    *stacks.Service
 	Backlog   *backlog.Backlog
+	// AwaitSource waits for a build's source that is still being copied.
+	AwaitSource func(ctx context.Context, build string) error
 	// Review is breakpoints.Service.ReviewSnapshot.
 	Review func(ctx context.Context, breakpoint int, groups []string, shortfall hostapi.Shortfall) (isRetaken bool)
 
@@ -270,8 +272,10 @@ func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part 
 		path, err = c.Readers.FindBuild(ctx, build)
 	case !slices.Contains(builds.SourceParts, source):
 		return part, rpc.Errorf(rpc.Invalid, "%.80q is no part of a build's source", source)
-	case !c.Sources.Has(build, source):
-		return part, nil
+	default:
+		if err := c.AwaitSource(ctx, request.Build); err != nil || !c.Sources.Has(build, source) {
+			return part, err
+		}
 	}
 	if err == nil {
 		err = check(folder + filepath.Base(path))
