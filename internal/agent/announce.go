@@ -21,8 +21,6 @@ const (
 	snapshotPatience = 2 * time.Minute
 	// recordAgain is the time between attempts at a stop's stack, while some caller's host does not answer.
 	recordAgain = 500 * time.Millisecond
-	// shortestRest gives the clock time to regain its speed between rationed pauses.
-	shortestRest = time.Second
 )
 
 // stop stops the fleet for a hit that holds the host's clock, and lists it. Otherwise it says why not.
@@ -51,7 +49,7 @@ func (a *hitService) stop(p *visit) (refusal string) {
 	switch {
 	case err == nil && ruling.Pause == 0:
 		if p.record.LetGo = ruling.LetGo; ruling.Rest > 0 {
-			a.restsUntil.Store(p.intent.Owner, time.Now().Add(max(ruling.Rest, shortestRest)))
+			a.restsUntil.Store(p.intent.Owner, time.Now().Add(ruling.Rest))
 		}
 		return ruling.Note
 	case err != nil || !a.pauses.Shown(p.At(), ruling.Pause):

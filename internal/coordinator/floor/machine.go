@@ -313,7 +313,7 @@ func (m *Machine) announce(e Announce) {
 		m.emit(Granted{pause, true})
 	case m.step != nil && m.step.running && !e.Copy:
 		m.emit(Refused{ErrStepping})
-	case e.IsRationed && m.Rest(e.Holder.User) > 0:
+	case e.IsRationed && m.isOverRation(e.Holder.User):
 		m.emit(Refused{ErrRationed})
 	default:
 		m.emit(Stop{e})

@@ -34,10 +34,12 @@ func (m *Machine) chargeRation(user string, lost time.Duration) {
 	m.repaid[user] = later(m.repaid[user], m.now).Add(lost * rationPeriods)
 }
 
-// Rest returns how long a user's rationed snapshots may not pause the fleet.
+func (m *Machine) isOverRation(user string) bool { return m.Rest(user) > rationBurst*rationPeriods }
+
+// Rest returns how long a user needs to repay all of their rationed pauses. A host that is refused
+// waits that long, since each refusal costs the fleet a pause too.
 func (m *Machine) Rest(user string) time.Duration {
-	const allowed = rationBurst * rationPeriods
-	return max(m.repaid[user].Sub(m.now), allowed) - allowed
+	return max(m.repaid[user].Sub(m.now), 0)
 }
 
 // Rest is the machine's.

@@ -23,3 +23,13 @@ func TestRationedSnapshotsGetAShareOfTheTime(t *testing.T) {
 		t.Errorf("the fleet lost %v of %v", paused, tries*copying)
 	}
 }
+
+func TestAUserWhoIsRefusedRestsUntilAllIsRepaid(t *testing.T) {
+	s := newStage()
+	s.send(Tick{})
+	s.chargeRation("sam", rationBurst+resumeCost)
+	s.send(Announce{&Hit{Holder: Holder{User: "sam"}, Copy: true, IsRationed: true}})
+	if rest := s.Rest("sam"); s.clock.Paused || rest != 11*time.Second {
+		t.Errorf("the rest is %v, and the floor says %s", rest, s.describe())
+	}
+}
