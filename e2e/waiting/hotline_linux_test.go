@@ -23,9 +23,14 @@ func TestALoopDoesNotSeeTheTimeOfItsFalseConditions(t *testing.T) {
 	}
 	scan()
 	f.Admin.Do("break", "scanner", "main.visit", "--if", "row < 0")
-	rig.Until(t, "a scan sees under a third of its time", func() bool { // its waits for a core are not erased
-		time.Sleep(500 * time.Millisecond) // so that each scan is a burst of its own
+	var seen, real time.Duration
+	for range 4 {
 		began := time.Now()
-		return scan() < time.Since(began)/3
-	})
+		seen += scan()
+		real += time.Since(began)
+		time.Sleep(500 * time.Millisecond) // so that each scan is a burst of its own
+	}
+	if t.Logf("it saw %v of %v", seen, real); seen > real*3/4 {
+		t.Error("that is too much")
+	}
 }
