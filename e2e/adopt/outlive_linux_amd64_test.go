@@ -31,6 +31,20 @@ func TestAProbeThatIsUnderWayOutlivesTheAgent(t *testing.T) {
 	}
 }
 
+func TestProbesPassThoughTheWatchdogIsSuspended(t *testing.T) {
+	r := newSite(t)
+	address, port := freeAddress(), freeAddress()
+	r.start(nil, "--probe", port+"=http://"+address+"/now", "--", service(), address)
+	r.lag(address)
+	rig.Check(t, unix.Kill(r.host.Pid, unix.SIGSTOP))
+	defer func() { _ = unix.Kill(r.host.Pid, unix.SIGCONT) }()
+	for range 3 { // the first may overtake the signal
+		if answer := get(port, "/"); answer != "OK\n" {
+			t.Fatalf("the probe got %q", answer)
+		}
+	}
+}
+
 func TestADaemonIsListedOnceItsGoServiceHasEnded(t *testing.T) {
 	r, address := newSite(t), freeAddress()
 	const daemon = "import os, time\nif os.fork(): os._exit(0)\nprint('daemon', os.getpid(), flush=True); time.sleep(600)"

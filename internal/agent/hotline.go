@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/brake"
+	"lull.example/lull/internal/agent/hotline"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/pause"
 	"lull.example/lull/internal/hostapi"
@@ -16,6 +17,8 @@ const trapBrakeTime = 3 * time.Second
 
 // A trapBrake engages the horizon for bursts of traps, if no stopping breakpoint does.
 type trapBrake struct {
+	budget hotline.Budget // for the brake and the holds alike
+
 	mu  sync.Mutex
 	end *time.Timer
 }

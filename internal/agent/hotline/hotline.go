@@ -41,7 +41,7 @@ type Eraser struct {
 }
 
 // Look begins to erase if the process is in a burst. It is for one goroutine at a time, and does not wait.
-func (e *Eraser) Look(ctx context.Context, p Process) {
+func (e *Eraser) Look(ctx context.Context, p Process, budget *Budget) {
 	if e.isAtWork.Load() || !e.isBursting(p.Passes()) {
 		return
 	}
@@ -52,7 +52,7 @@ func (e *Eraser) Look(ctx context.Context, p Process) {
 	e.isAtWork.Store(true)
 	go func() {
 		defer e.isAtWork.Store(false)
-		if !erase(ctx, p) {
+		if !erase(ctx, p, budget) {
 			e.restUntil = time.Now().Add(restTime)
 		}
 	}()
@@ -66,7 +66,7 @@ func (e *Eraser) isBursting(passes int64) bool {
 }
 
 // erase holds the clock whenever the process traps, and reports whether the burst has ended.
-func erase(ctx context.Context, p Process) (hasEnded bool) {
+func erase(ctx context.Context, p Process, budget *Budget) (hasEnded bool) {
 	var release func()
 	letGo := func() {
 		if release != nil {
@@ -77,10 +77,11 @@ func erase(ctx context.Context, p Process) (hasEnded bool) {
 	defer letGo()
 	const busyPasses = int64(burstPasses * lookPeriod / burstTime)
 	began, first := time.Now(), p.Passes()
-	for lastBusy, isBusy := began, true; time.Since(lastBusy) < burstTime; {
-		if p.Passes()-first > mostPasses || time.Since(began) > longestBurst || ctx.Err() != nil {
+	for lastBusy, lastLook, isBusy := began, began, true; time.Since(lastBusy) < burstTime; {
+		if p.Passes()-first > mostPasses || time.Since(began) > longestBurst || !budget.spend(time.Since(lastLook)) || ctx.Err() != nil {
 			return false
 		}
+		lastLook = time.Now()
 		if !isBusy {
 			letGo()
 		} else if release == nil {

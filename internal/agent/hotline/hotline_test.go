@@ -23,6 +23,7 @@ func TestOnlyBurstsOfTrapsAreErased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var e Eraser
 		var l looper
+		var budget Budget
 		const ms = time.Millisecond
 		for i, phase := range []struct {
 			perMillisecond      int64
@@ -39,7 +40,7 @@ func TestOnlyBurstsOfTrapsAreErased(t *testing.T) {
 			var erased time.Duration
 			for range phase.length / ms {
 				l.passes.Add(phase.perMillisecond)
-				e.Look(t.Context(), &l)
+				e.Look(t.Context(), &l, &budget)
 				if time.Sleep(ms); l.isHeld.Load() {
 					erased += ms
 				}
@@ -47,6 +48,28 @@ func TestOnlyBurstsOfTrapsAreErased(t *testing.T) {
 			if erased < phase.least || erased > phase.most {
 				t.Errorf("phase %d: %v of %v were erased", i, erased, phase.length)
 			}
+		}
+	})
+}
+
+func TestBurstsThatRepeatTakeASmallShareOfTheFleetsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var budget Budget
+		var erasers [3]Eraser
+		var loopers [3]looper
+		const length, turn = 600_000, 1200 // in milliseconds
+		erased := 0
+		for now := range length {
+			if i := now / turn % len(loopers); now%turn < 1000 {
+				loopers[i].passes.Add(500)
+				erasers[i].Look(t.Context(), &loopers[i], &budget)
+			}
+			if time.Sleep(time.Millisecond); loopers[now/turn%len(loopers)].isHeld.Load() {
+				erased++
+			}
+		}
+		if erased < 4000 || erased > length/15 {
+			t.Errorf("%d ms of %d were erased", erased, length)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"net/rpc"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"lull.example/lull/internal/base/proc"
@@ -86,14 +87,18 @@ func (k *Keeper) add(r Request) error {
 }
 
 // A Client is an agent's way to its Keeper. It is safe for concurrent use.
-type Client struct{ calls *rpc.Client }
+type Client struct {
+	calls  *rpc.Client
+	isUsed atomic.Bool
+}
 
 // NewClient takes the other end of what Keeper.Serve is given.
-func NewClient(keeper io.ReadWriteCloser) *Client { return &Client{rpc.NewClient(keeper)} }
+func NewClient(keeper io.ReadWriteCloser) *Client { return &Client{calls: rpc.NewClient(keeper)} }
 
 // Answer has a service's probes answered, or says why they cannot be. A port that is taken is tried for as long as isPatient says.
 func (c *Client) Answer(r Request, isPatient func() bool) error {
 	for len(r.Probes) > 0 {
+		c.isUsed.Store(true)
 		var taken string
 		if err := c.calls.Call(keeperName+".Answer", r, &taken); err != nil || taken == "" {
 			return err
@@ -104,3 +109,6 @@ func (c *Client) Answer(r Request, isPatient func() bool) error {
 	}
 	return nil
 }
+
+// IsUsed reports whether the Keeper has been given any probe.
+func (c *Client) IsUsed() bool { return c.isUsed.Load() }

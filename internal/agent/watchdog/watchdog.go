@@ -17,6 +17,7 @@ import (
 	"lull.example/lull/internal/agent/probe"
 	"lull.example/lull/internal/agent/session"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/proc"
 )
 
 // ChildCommand is the subcommand of lull that must call RunAgent.
@@ -140,8 +141,12 @@ func RunAgent(ctx context.Context) error {
 	tell := func(n note) error { return json.NewEncoder(watchdog).Encode(n) }
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	parent := os.Getppid()
 	go func() {
 		for tell(note{}) == nil {
+			if config.Probes.IsUsed() {
+				continueIfStopped(parent) // Ctrl-Z would otherwise fail every probe
+			}
 			time.Sleep(notify.UntilBeat(beatPeriod))
 		}
 		stop(agent.ErrAbandoned)
@@ -152,4 +157,10 @@ func RunAgent(ctx context.Context) error {
 		return err
 	}
 	return tell(note{Fatal: err.Error()})
+}
+
+func continueIfStopped(pid int) {
+	if stat, _ := proc.ReadStat(pid); stat.State == 'T' {
+		_ = syscall.Kill(pid, syscall.SIGCONT) // it may have ended
+	}
 }
