@@ -29,6 +29,7 @@ var quick = []string{
 	"TestHostWhoseLiveServiceRefusesIsKept", "TestFirstServiceAfterARebootHasTheFleetsClock", "TestMemberOnACutHostStartsArmed",
 	"TestAStopThatALostHostEndsIsKept", "TestAPauseOutlastsAHostThatThePlatformCallsGone", "TestAHostWhoseAddressIsReusedIsDropped", "TestAHostThatIsDestroyedInAnOutageIsDropped/gone-check",
 	"TestAnotherMachineGetsABusyHostsNameOnlyOnceThatHasLeft", "TestAHostThatServesInALaterBootIsKept", "TestAHostThatIsDestroyedAsItJoinsLeaves", "TestAnIdleHostThatIsLostWithTheLeaderLeaves",
+	"TestTheLeadGoesToADiskWithRoomAndEveryFile",
 }
 
 func TestMain(m *testing.M) { rig.Main(m) }

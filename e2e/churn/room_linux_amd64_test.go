@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/home"
 )
@@ -13,6 +14,9 @@ import (
 func TestTheLeadGoesToADiskWithRoomAndEveryFile(t *testing.T) {
 	s := newTriple(t)
 	s.admin.Do("break", "ticker", "main.tick", "--log", "{now}", "--if", "false")
+	for _, m := range s.coordinators { // a breakpoint does not wait for every copy of its binary
+		s.shell(m, fmt.Sprintf("timeout %.0f sh -c 'until ls %s/* 2>/dev/null; do sleep 0.05; done'", rig.Patience.Seconds(), home.Home(m.Home).Builds()))
+	}
 	fill := func(m *machine) { // but for 20 MiB, so that its databases still take writes
 		s.shell(m, fmt.Sprintf("fallocate -l $(($(df --output=avail %[1]s | tail -1) - 20480))K %[1]s/filler", m.Home))
 	}

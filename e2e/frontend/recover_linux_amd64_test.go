@@ -2,8 +2,6 @@ package frontend
 
 import (
 	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -12,16 +10,25 @@ import (
 	"lull.example/lull/internal/home"
 )
 
-func TestUpRecoversALostDatabaseFromItsHosts(t *testing.T) {
+func TestUpRecoversALostDatabaseByItself(t *testing.T) {
 	t.Parallel()
-	const fleet = "services: [{group: idle, command: [sleep, 1000]}]"
+	const fleet = `services: [{group: sleeper, command: [sleep, "1000"]}]`
 	u := newUser(t)
-	first := u.up(fleet)
-	ann := newUser(t) // the administrator's breakpoints end with the run
-	ann.Do("login", strings.TrimSpace(u.Do("invite", "--user", "ann")))
-	ann.Do("break", "later", "main.main", "--new-group", "--log", "kept")
-	fleettest.Stop(first)
-	rig.Check(t, os.Remove(home.Home(filepath.Join(u.Home, "coordinator")).CoordinatorDB()))
-	u.up(fleet)
+	up, file := u.up(fleet), home.Home(home.Home(u.Home).Path("coordinator")).CoordinatorDB()
+	awaitRecovery := func() {
+		rig.Until(t, "the fleet is back, and says what is missing", func() bool {
+			status, err := u.Status(t.Context())
+			return err == nil && status.Gap != "" && len(status.Processes) == 1
+		})
+	}
+	u.Do("break", "later", "main.main", "--new-group", "--capture")
+	rig.Check(t, os.Remove(file))
+	u.kill("coordinator", 0)
+	awaitRecovery()
 	equal(t, "the number of breakpoints", len(rig.Ask[api.BreakpointList](u.User, "breakpoints").Breakpoints), 1)
+
+	fleettest.Stop(up)
+	rig.Check(t, os.Remove(file))
+	u.up(fleet)
+	awaitRecovery()
 }
