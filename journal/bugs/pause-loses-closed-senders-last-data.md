@@ -6,10 +6,11 @@ Found by a model tester of the known bugs. A receiver read each upload 60 ms bef
 
 **Failed.** Scanning within 16 ms of a hold lost as many. The clock already loses time while the horizon engages.
 A later run on busy cores lost two. A tick with nothing to do then still put the next scan off by 300 ms.
+Two more runs lost one each, probably an upload that began while the clock was picking up. So the guard now looks once more after the last loss.
 
 **Fix.** While the clock can be slow, the guard looks every 8 ms, and grows full buffers once it has lost 10 ms. One scan now both unlocks and grows a buffer.
 A sender with less time to spare than that and the scan still gives up.
 
 **Cost.** 125 wake-ups a second on each host while the horizon is engaged. Short pauses get a scan too. A full buffer whose sender is outside the fleet also grows under a clock that is only slowed.
 
-**Test.** `TestTheGuardActsAsAPauseBegins` and `TestTheGuardActsAsTheClockBeginsToLoseTime`.
+**Test.** `TestTheGuardActsAsAPauseBegins`, `TestTheGuardLooksOnceMoreAfterAPause` and `TestTheGuardActsAsTheClockBeginsToLoseTime`.

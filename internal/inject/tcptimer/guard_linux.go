@@ -82,6 +82,7 @@ func (g *Guard) Run(ctx context.Context) {
 	real := g.Clock.Real()
 	fleet, _ := g.Clock.Now()
 	wasSlow, wasStill, resumed, nextScan := false, false, fleet, real
+	owesRoom := false // the clock has lost time in or since the tick of the last scan
 	for {
 		if len(g.debts) == 0 && g.sleepWhileFree(ctx) {
 			real = g.Clock.Real()
@@ -108,17 +109,19 @@ func (g *Guard) Run(ctx context.Context) {
 		if slowed || stopped {
 			clear(g.open) // peers may have closed while the fleet ran
 		}
-		if hasWork := slow || hasLost || len(g.debts) > 0; !hasWork || real < nextScan && !stopped {
+		owesRoom = owesRoom || slow || hasLost
+		if hasWork := owesRoom || len(g.debts) > 0; !hasWork || real < nextScan && !stopped {
 			continue
 		}
 		if slow && g.isSlowNow() {
 			g.report(g.relax(anyLimit))
-		} else if hasLost && g.hasFullBuffer() {
+		} else if owesRoom && g.hasFullBuffer() {
 			g.report(g.relax(func(l limit) bool { return l.grows }))
 		}
 		if !slow && len(g.debts) > 0 {
 			g.report(g.restore(time.Duration(fleet - resumed)))
 		}
+		owesRoom = slow || hasLost
 		took := g.Clock.Real() - real
 		nextScan = real + max(int64(scanGap), scanShare*took)
 		if slow && !still {

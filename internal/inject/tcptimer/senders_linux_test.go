@@ -90,3 +90,30 @@ func TestTheGuardActsAsTheClockBeginsToLoseTime(t *testing.T) {
 		})
 	}
 }
+
+// A resumedClock was held until some real time, and has run since.
+type resumedClock struct{ heldClock }
+
+func (c resumedClock) Now() (int64, bool) { return max(c.Real(), c.since), c.Real() < c.since }
+
+func (c resumedClock) Curve() clock.Curve {
+	return clock.Curve{Segments: []clock.Segment{{Rate: 1}}, HoldUntil: c.since + int64(time.Hour)}
+}
+
+// A connection that fills while the clock is still picking up has lost time too.
+func TestTheGuardLooksOnceMoreAfterAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resume, later := time.Now().Add(time.Second), 0
+		guard := Guard{Clock: resumedClock{heldClock{resume.UnixNano()}}, Members: func() []proc.ID {
+			if time.Now().After(resume) {
+				later++
+			}
+			return nil
+		}}
+		go guard.Run(t.Context())
+		time.Sleep(time.Minute)
+		if synctest.Wait(); later < 1 || later > 2 {
+			t.Errorf("it looked %d times after the pause", later)
+		}
+	})
+}
