@@ -43,7 +43,7 @@ func awkwardHits() (list api.HitList, words []string) {
 var hitsClients = map[string]func(t *testing.T, c *scripted, hit func()) (told func() string){
 	"prompt": func(t *testing.T, c *scripted, hit func()) func() string {
 		cmd := c.command("debug")
-		cmd.Stdin = strings.NewReader("break app main.go:3\nwait\n")
+		cmd.Stdin = strings.NewReader("break app main.go:3\nwait\nwait\n") // the snapshot ends the first wait
 		process := rig.Must(fleettest.Background(cmd, filepath.Join(c.dir, "prompt")))
 		t.Cleanup(func() { fleettest.Stop(process) })
 		rig.Until(t, "the breakpoint is set", c.isSet.Load)
