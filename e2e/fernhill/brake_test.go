@@ -51,7 +51,8 @@ func watchIdleCores(t *testing.T) func() float64 {
 // Hosts load no symbols, so even a small one's first breakpoint costs the fleet no time.
 // The control is the kernel's count of idle time: with no core to spare, the brake is due.
 func TestFirstBreakpointDoesNotSlowSmallHosts(t *testing.T) {
-	const coreToSpare = 1.25 // the agents measure at other moments
+	const coreToSpare = 1.25         // the agents measure at other moments
+	const mostLag = 10 * time.Second // the brake has cost up to 3.5 s, and lasts longer on busier cores
 	t.Setenv("GOMAXPROCS", "2")
 	idleCores := watchIdleCores(t)
 	r := start(t)
@@ -69,7 +70,7 @@ func TestFirstBreakpointDoesNotSlowSmallHosts(t *testing.T) {
 	if more > 50*time.Millisecond {
 		slowed = fmt.Errorf("with %.2f cores idle, the first breakpoint put the clock %v behind", idle, more)
 	}
-	if idle < coreToSpare {
+	if idle < coreToSpare && more <= mostLag {
 		knownbug.ExpectSometimes(t, "first-breakpoint-brakes", slowed)
 	} else if slowed != nil {
 		t.Error(slowed)

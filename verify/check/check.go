@@ -212,6 +212,21 @@ func overlaps(fault record.Event, from, to record.Time) bool {
 	return fault.At.Add(-slack) <= to && from <= fault.At.Add(fault.Fault.For+recovery)
 }
 
+// isInForce is overlaps without the recovery.
+func isInForce(fault record.Event, from, to record.Time) bool {
+	return fault.At.Add(-slack) <= to && from <= fault.At.Add(fault.Fault.For+slack)
+}
+
+// strikesLeader matches the failures of the coordinator that leads, and those of its disk or its links.
+func strikesLeader(f *record.Fault) bool {
+	return f.Effect == record.Coordinator || failure(f) && strings.Contains(f.Name, "coordinator")
+}
+
+// strikesHost matches the failures of a host, its agent or its links. A follower's fault names a host that it does not touch.
+func strikesHost(f *record.Fault, host string) bool {
+	return failure(f) && !strings.Contains(f.Name, "follower") && slices.Contains(f.Hosts, host)
+}
+
 func anyFault(*record.Fault) bool { return true }
 
 func failure(f *record.Fault) bool { return f.Effect != record.Slow && f.Effect != record.Reader }

@@ -32,9 +32,12 @@ func (r *run) checkBackward(f *finding) {
 // checkJumps judges how far a clock moved across each stop. The gaps elsewhere are what the
 // machine does by itself, and are reported beside it.
 func (r *run) checkJumps(f *finding) {
-	var jumps, elsewhere []time.Duration
+	var jumps, raw, elsewhere []time.Duration
 	excused := 0
 	for _, e := range r.clocks() {
+		if e.Clock.Stopped {
+			raw = append(raw, e.Clock.Moved)
+		}
 		switch {
 		case r.struck(e.Clock.Since, e.At, harms(e.Host)):
 		case e.Clock.Stopped && !r.onlyStarved(e):
@@ -51,8 +54,8 @@ func (r *run) checkJumps(f *finding) {
 			elsewhere = append(elsewhere, e.Clock.Gap)
 		}
 	}
-	f.Summary = fmt.Sprintf("across stops: %s, with %d over the limit put down to the machine; each 100 ms elsewhere: %s",
-		spread(jumps), excused, spread(elsewhere))
+	f.Summary = fmt.Sprintf("across stops: %s, with %d over the limit put down to the machine; with nothing taken off or left out: %s; each 100 ms elsewhere: %s",
+		spread(jumps), excused, spread(raw), spread(elsewhere))
 }
 
 // onlyStarved reports whether what a witness took for a stop was its own thread's wait for Go's scheduler:
@@ -105,22 +108,22 @@ func (r *run) checkSkew(f *finding) {
 func (r *run) checkSkewInFailures(f *finding) {
 	var alone, together []time.Duration
 	for _, e := range r.clocks() {
-		failures := 0
+		if !r.struck(e.Clock.Since, e.At, failure) {
+			continue
+		}
+		failures, limit := 0, r.Skew
 		for _, fault := range r.faults {
-			if failure(fault.Fault) && overlaps(fault, e.Clock.Since, e.At) {
+			if failure(fault.Fault) && isInForce(fault, e.Clock.Since, e.At) {
 				failures++
 			}
 		}
-		switch failures {
-		case 0:
-			continue
-		case 1:
+		if failures < 2 {
 			alone = append(alone, e.Clock.Behind)
-		default:
-			together = append(together, e.Clock.Behind)
+		} else {
+			together, limit = append(together, e.Clock.Behind), 2*r.Skew
 		}
-		if f.Checked++; e.Clock.Behind > time.Duration(min(failures, 2))*r.Skew {
-			f.violate(e.At, "%s got a message %v before it was sent, around %d failures", e.Process, e.Clock.Behind, failures)
+		if f.Checked++; e.Clock.Behind > limit {
+			f.violate(e.At, "%s got a message %v before it was sent, with %d failures in force", e.Process, e.Clock.Behind, failures)
 		}
 	}
 	f.Summary = fmt.Sprintf("around one failure, at least: %s; around more: %s", spread(alone), spread(together))
@@ -165,18 +168,22 @@ func (r *run) checkStopped(f *finding) {
 	}
 }
 
-// checkResume judges the stops that were on when the coordinator was lost, or their prompt.
+// checkResume judges the stops that were on when the leading coordinator failed, or their prompt.
 func (r *run) checkResume(f *finding) {
 	var waits []time.Duration
 	for _, fault := range r.faults {
-		if fault.Fault.Effect != record.Coordinator || fault.Fault.For < promisedResume {
+		if !strikesLeader(fault.Fault) {
 			continue
 		}
 		for _, e := range r.clocks() {
-			if !e.Clock.Stopped || e.At < fault.At || e.Clock.Since > fault.At.Add(fault.Fault.For-promisedResume) {
+			if !e.Clock.Stopped || e.At < fault.At || e.Clock.Since > fault.At.Add(fault.Fault.For) {
 				continue
 			}
-			wait := e.At.Sub(max(fault.At, e.Clock.Since))
+			from := max(fault.At, e.Clock.Since)
+			if fault.Fault.Effect != record.Coordinator || from > fault.At.Add(fault.Fault.For-promisedResume) {
+				from = r.claimedUntil(span{from, e.At}) // a leader may be back in time to keep its users' holds
+			}
+			wait := e.At.Sub(from)
 			waits = append(waits, wait)
 			if f.Checked++; wait > promisedResume {
 				f.violate(e.At, "%s resumed only after %v", e.Process, wait)
@@ -184,6 +191,17 @@ func (r *run) checkResume(f *finding) {
 		}
 	}
 	f.Summary = fmt.Sprintf("%s; after a prompt: %s", spread(waits), spread(r.checkVanished(f)))
+}
+
+// claimedUntil returns how far into a stop users kept up their claims, with no break in which it had to end.
+func (r *run) claimedUntil(stop span) record.Time {
+	until := stop.from
+	for _, claim := range r.claims() {
+		if claim.from <= min(stop.to, until.Add(promisedResume)) {
+			until = max(until, min(claim.to, stop.to))
+		}
+	}
+	return until
 }
 
 // checkVanished judges the stops whose prompt was killed. A failure meanwhile may take its own 10 s.

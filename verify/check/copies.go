@@ -3,18 +3,14 @@ package check
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"lull.example/lull/verify/record"
 )
 
-// takesCopyOf matches the failures that may take a copy of some processes along: those of their hosts, and those of a coordinator.
+// takesCopyOf matches the failures that may take a copy of some processes along: those of their hosts, and those of the coordinator that leads.
 func (r *run) takesCopyOf(processes []string) func(*record.Fault) bool {
 	return func(f *record.Fault) bool {
-		ofCoordinator := f.Effect == record.Coordinator || strings.Contains(f.Name, "coordinator") || strings.Contains(f.Name, "follower")
-		return failure(f) && (ofCoordinator || slices.ContainsFunc(processes, func(process string) bool {
-			return slices.Contains(f.Hosts, r.starts[process].Host)
-		}))
+		return strikesLeader(f) || slices.ContainsFunc(processes, func(process string) bool { return strikesHost(f, r.starts[process].Host) })
 	}
 }
 

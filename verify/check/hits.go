@@ -180,7 +180,8 @@ func (r *run) destroyedUnsent(p *pass) bool {
 			return false
 		}
 		cutOff := slices.ContainsFunc(r.faults, func(other record.Event) bool {
-			return other.Fault != e.Fault && failure(other.Fault) && other.At.Add(-slack) <= p.to && e.At <= other.At.Add(other.Fault.For+recovery/3)
+			isInItsWay := strikesLeader(other.Fault) || strikesHost(other.Fault, p.host)
+			return other.Fault != e.Fault && isInItsWay && other.At.Add(-slack) <= p.to && e.At <= other.At.Add(other.Fault.For+recovery/3)
 		})
 		if !cutOff {
 			return false
@@ -224,7 +225,14 @@ func (r *run) checkHits(f *finding) {
 			}
 		}
 	}
-	f.Summary = fmt.Sprintf("%d were due by the lines' own counters; %d name their ticket; undecided: %v", due, named, r.undecided())
+	excused := 0
+	for _, p := range r.passes {
+		if r.diedWith(p) || r.destroyedUnsent(p) {
+			excused++
+		}
+	}
+	f.Summary = fmt.Sprintf("%d were due by the lines' own counters; %d name their ticket; %d passes may have gone with their host; undecided: %v",
+		due, named, excused, r.undecided())
 }
 
 // undecided counts the last list's undecided entries by breakpoint and reason. They explain a missing hit, and do not excuse it.

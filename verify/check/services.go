@@ -10,7 +10,7 @@ import (
 	"lull.example/lull/verify/record"
 )
 
-// checkElections blames lull for any change of role, unless a store's own host was harmed.
+// checkElections blames lull for any change of role, unless harm to the stores' own hosts called for it.
 func (r *run) checkElections(f *finding) {
 	var stores []string
 	for _, start := range r.starts {
@@ -18,22 +18,39 @@ func (r *run) checkElections(f *finding) {
 			stores = append(stores, start.Host)
 		}
 	}
-	harmsStore := func(fault *record.Fault) bool {
-		return slices.ContainsFunc(stores, func(host string) bool { return harms(host)(fault) })
-	}
+	roles := slices.DeleteFunc(slices.Clone(r.events), func(e record.Event) bool { return e.Role == nil })
 	excused := 0
-	for _, e := range r.events {
-		if e.Role == nil || !r.judged(e.At) {
+	for _, e := range roles {
+		if !r.judged(e.At) {
 			continue
 		}
-		if r.struck(e.At, e.At, harmsStore) {
+		harmed := slices.DeleteFunc(slices.Clone(stores), func(host string) bool { return !r.struck(e.At, e.At, harms(host)) })
+		if slices.Contains(harmed, e.Host) || 2*len(harmed) > len(stores) || r.lostLeader(e, roles) {
 			excused++
 		} else {
 			f.violate(e.At, "%s became %s", e.Process, e.Role.State)
 		}
 	}
 	f.Checked = len(stores)
-	f.Summary = fmt.Sprintf("%d changes of role while a store's own host was harmed", excused)
+	f.Summary = fmt.Sprintf("%d changes of role after harm to that member, its leader or a majority", excused)
+}
+
+// lostLeader reports whether a change of role follows harm to a member of its group that led then, or has led since.
+func (r *run) lostLeader(change record.Event, roles []record.Event) bool {
+	return slices.ContainsFunc(r.faults, func(fault record.Event) bool {
+		if !overlaps(fault, change.At, change.At) {
+			return false
+		}
+		for _, e := range slices.Backward(between(roles, 0, change.At)) {
+			if e.Group != change.Group || e.Role.State != "Leader" {
+				continue
+			}
+			if isHarmed := harms(e.Host)(fault.Fault); isHarmed || e.At < fault.At {
+				return isHarmed
+			}
+		}
+		return false
+	})
 }
 
 // checkAborts blames lull for any failed request, unless some services were harmed.

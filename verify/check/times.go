@@ -60,7 +60,7 @@ func (r *run) mayGiveWay(b *breakpoint) bool {
 	work := r.underWay(record.InStep)
 	for _, set := range r.answered("break") {
 		args := set.Command.Args
-		if set.Command.Reply.ID == b.id && (slices.Contains(args, "--log") || slices.Contains(args, "--capture")) {
+		if set.Command.Reply.ID == b.id && (slices.Contains(args, "--log") || slices.Contains(args, "--capture") || slices.Contains(args, "--snapshot")) {
 			return false
 		}
 		if slices.Contains(args, "--record") {

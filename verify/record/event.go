@@ -95,6 +95,8 @@ type Clock struct {
 	// Gap is the most that the clock moved between two readings, less the sleep between them
 	// and the time spent waiting for a core.
 	Gap time.Duration `json:"gap,omitempty"`
+	// Moved is the same with nothing taken off.
+	Moved time.Duration `json:"moved,omitempty"`
 	// Stopped means that this event spans two readings only, with a stop between them.
 	Stopped bool `json:"stopped,omitempty"`
 	// Behind is the most by which a message's send time lay ahead of its arrival: a proven skew.

@@ -103,7 +103,7 @@ func (w *witness) watch() error {
 			report(last)
 			seen.Stopped = true
 		}
-		seen.Gap = max(seen.Gap, moved-witnessNap-queued)
+		seen.Gap, seen.Moved = max(seen.Gap, moved-witnessNap-queued), max(seen.Moved, moved)
 		seen.Back = max(seen.Back, -moved, time.Duration(last.clock.UnixNano()-now.clock.UnixNano()))
 		if seen.Stopped || now.real.Sub(seen.Since) > witnessReport {
 			report(now)

@@ -14,7 +14,12 @@ func TestAHostThatIsDroppedOnSilenceReturnsInStep(t *testing.T) {
 		Step{At: 20 * sec, Op: Hit, Host: 1}, Step{At: 25 * sec, Op: Resume})
 	s.Persist = true
 	var err error
-	if skew := Run(s).FinalSkew; skew > horizon.DefaultTolerance {
+	r := Run(s)
+	if v := r.Violation; v != nil && (v.At < 20*sec || v.Promise != Silence) { // the dropped host runs on in the pause, and finds the others silent
+		t.Error(v)
+	}
+	atMost(t, "the final skew", r.FinalSkew, 5*sec+100*ms) // the pause that it missed, and the ramp
+	if skew := r.FinalSkew; skew > horizon.DefaultTolerance {
 		err = fmt.Errorf("it is %v ahead", skew)
 	}
 	knownbug.Expect(t, "unreachable-host-returns-ahead", err)
