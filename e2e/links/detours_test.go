@@ -74,12 +74,18 @@ func checkWaitingTrace(f *fleet) {
 	})
 }
 
+// The request ends at once, so only its message is left.
 func checkStepToLateConsumer(f *fleet) {
-	f.Admin.Do("break", "relay", "main.door", "--times", "1")
-	f.stopOn("behind:a", func(int, *api.Hit) {
-		f.Admin.Do("step", "--remote", "--wait", "30s")
-		if frames := f.stack(""); frames[0].Function != "main.onBehind" || !hasFunction(frames, "main.door") {
-			f.t.Errorf("the step ended in:%s", describe(frames))
-		}
-	})
+	f.Admin.Do("break", "relay", "main.serveHTTP", "--times", "1")
+	_, request := f.request(f.t.Context(), "behind:a")
+	request.URL.Path = "/"
+	result := make(chan error, 1)
+	go func() { result <- do(request) }()
+	f.Admin.Wait()
+	f.Admin.Do("step", "--remote", "--wait", "30s")
+	if frames := f.stack(""); frames[0].Function != "main.onBehind" || !hasFunction(frames, "main.serveHTTP") {
+		f.t.Errorf("the step ended in:%s", describe(frames))
+	}
+	f.resume()
+	rig.Check(f.t, <-result)
 }

@@ -84,7 +84,7 @@ func (f *tiesFleet) stopOn(path string, headers ...string) api.Stack {
 
 func checkEndedJobs(f *tiesFleet) {
 	f.Admin.Do("break", "ties", "main.leaf")
-	for _, path := range []string{"/in-turn", "/counted", "/switched-off"} {
+	for _, path := range []string{"/in-turn", "/counted", "/switched-off", "/looked-up"} {
 		if frames := f.stopOn(path).Frames; !slices.Equal(headings(frames), []string{"untraced"}) {
 			f.t.Errorf("%s: work after a job has its sender:%s", path, describe(frames))
 		}

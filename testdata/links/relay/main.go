@@ -87,7 +87,7 @@ func serveAwait(_ http.ResponseWriter, r *http.Request) {
 
 // awaitEnd keeps a service's callers waiting, as the door does, though its own next hop may have been a queue.
 func awaitEnd(job string) {
-	if id, hops, _ := strings.Cut(job, "/"); hops != "" && hops != "answer:" {
+	if id, hops, _ := strings.Cut(job, "/"); hops != "" && hops != "answer:" && hops != "behind:a" {
 		_ = get(context.Background(), http.DefaultClient, fmt.Sprintf("http://%s/await?id=%s", addressOf("door", "http"), id)) // the test may be over
 	}
 }

@@ -40,7 +40,7 @@ func startEntries() {
 		awaited <- struct{}{}
 		check((<-futures).Error())
 	})
-	for path, consume := range map[string]func(done chan struct{}){"/in-head": consumeInHead, "/turn": consumeOneTurn, "/reused": consumeAndEnd} {
+	for path, consume := range map[string]func(done chan struct{}){"/in-head": consumeInHead, "/turn": consumeOneTurn, "/looked-up": consumeAndLookUp, "/reused": consumeAndEnd} {
 		begun, done := make(chan struct{}), make(chan struct{})
 		go func() {
 			<-begun
@@ -89,6 +89,16 @@ func look(entry *raft.Log) { runtime.KeepAlive(entry) }
 func consumeOneTurn(done chan struct{}) {
 	for _, entry := range []*raft.Log{<-applied, {}} {
 		leaf(entry.Type.String())
+	}
+	close(done)
+}
+
+func consumeAndLookUp(done chan struct{}) {
+	seen := map[uint64]*raft.Log{0: <-applied}
+	for _, entry := range []*raft.Log{{}} {
+		if first := seen[entry.Index]; first != nil {
+			leaf("again")
+		}
 	}
 	close(done)
 }
