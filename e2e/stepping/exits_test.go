@@ -35,10 +35,10 @@ func (w walk) nextUntil(function string) (path string, last *api.Hit) {
 	return strings.Join(slices.Compact(names), " "), last
 }
 
-func (w walk) expectPath(from, function, want string) {
+func (w walk) expectPath(from, want string) {
 	w.T.Helper()
 	w.stopAt(from)
-	if path, _ := w.nextUntil(function); strings.TrimPrefix(path, "deferInALoop.func1 ") != want {
+	if path, _ := w.nextUntil("main.round"); strings.TrimPrefix(path, "deferInALoop.func1 ") != want {
 		w.T.Errorf("from %s, next went through %q, want %q", from, path, want)
 	}
 	w.Finish()
@@ -62,8 +62,8 @@ func TestStepsOutOfFramesThatDoNotReturn(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := startProgram(t, "e2e/stepping/testdata/exits", []string{"exits"}, flags...)
-			w.expectPath("fault", "main.round", "cleanUp guard.func1 guard round")
-			w.expectPath("deferred", "main.round", "deferInALoop round")
+			w.expectPath("fault", "cleanUp guard.func1 guard round")
+			w.expectPath("deferred", "deferInALoop round")
 
 			w.stopAt("guarded") // a panic that stays below the frame is passed over
 			w.expect(api.StepOver, "exits", "survived")
@@ -97,7 +97,7 @@ func TestStepsOutOfFramesThatDoNotReturn(t *testing.T) {
 				t.Errorf("from Goexit, next went through %q", path)
 			}
 			w.Finish()
-			w.expectPath("giving-up", "main.round", "giveUp.func1 round")
+			w.expectPath("giving-up", "giveUp.func1 round")
 			w.expectDeadEnd("finalizer", "no further line")
 			w.Finish()
 
@@ -126,7 +126,7 @@ func TestStepsThroughCodeThatIsNotGo(t *testing.T) {
 	w.expect(api.StepInto, "exits", "reflected-entry")
 	w.Finish()
 
-	w.expectPath("callback", "main.round", "called round")
+	w.expectPath("callback", "called round")
 	w.expectDeadEnd("thread", "no further line")
 	w.Finish()
 

@@ -39,7 +39,7 @@ func mayBeDisputed(exe *elf.File, woven token.Binary) *cond.Expr {
 
 // isAnothers tests whether a context is that of another request which is still being served.
 func isAnothers(woven token.Binary, context *cond.Expr) *cond.Expr {
-	return cond.Let(nearRequestIn(context), func(request *cond.Expr) *cond.Expr {
+	return cond.Let(requestInSuspect(context), func(request *cond.Expr) *cond.Expr {
 		handler := wordAt(request, int64(unsafe.Offsetof(abi.LullInbound{}.Handler)))
 		isServed := cond.And(cond.Equal(servedBy(woven, handler), request), isHandler(woven, handler))
 		isOwn := cond.Equal(request, servedBy(woven, cond.Reg(cond.G)))
@@ -90,9 +90,9 @@ func requestIn(context *cond.Expr) *cond.Expr {
 	return cond.Let(cond.Follow(context, parentOf), carriedBy)
 }
 
-// nearRequestIn stops at the depth at which a copy's search does. What only looks like a context may
-// lead round in a circle. The walk counts its depth above the bits of the address.
-func nearRequestIn(context *cond.Expr) *cond.Expr {
+// requestInSuspect is requestIn for what may only look like a context, and lead round in a circle. A first walk, which counts
+// its depth above the bits of the address, goes far enough to be in such a circle. The second ends if it comes back to its start.
+func requestInSuspect(context *cond.Expr) *cond.Expr {
 	const level = 1 << goruntime.AddressBits
 	addressIn := func(word *cond.Expr) *cond.Expr { return cond.BitAnd(word, cond.Const(level-1)) }
 	last := cond.Follow(context, func(counted *cond.Expr) *cond.Expr {
@@ -102,7 +102,12 @@ func nearRequestIn(context *cond.Expr) *cond.Expr {
 			return cond.If(cond.And(parent, mayGoOn), cond.Add(deeper, addressIn(parent)), cond.Const(0))
 		})
 	})
-	return cond.Let(addressIn(last), carriedBy)
+	last = cond.Let(addressIn(last), func(start *cond.Expr) *cond.Expr {
+		return cond.Follow(start, func(context *cond.Expr) *cond.Expr {
+			return cond.Let(parentOf(context), func(parent *cond.Expr) *cond.Expr { return cond.If(cond.Equal(parent, start), cond.Const(0), parent) })
+		})
+	})
+	return cond.Let(last, carriedBy)
 }
 
 // parentOf is zero for a root, and for the context that carries a request.

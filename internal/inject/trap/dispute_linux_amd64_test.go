@@ -17,7 +17,7 @@ func TestAWalkUpContextsEndsInACircleToo(t *testing.T) {
 	contexts := [][4]uint64{{table, circle}, {table, carrier}, {table, root, request ^ abi.LullSeal, request}, {table}}
 	machine := cond.Machine{Memory: bytes.NewReader(must.Get(binary.Append(make([]byte, circle), binary.LittleEndian, contexts)))}
 	for context, want := range map[uint64]uint64{circle: 0, child: request, carrier: request, root: 0} {
-		if got, err := machine.Eval(nearRequestIn(cond.Const(context))); got != want || err != nil {
+		if got, err := machine.Eval(requestInSuspect(cond.Const(context))); got != want || err != nil {
 			t.Errorf("the context at %d has the request %#x and the error %v, want %#x", context, got, err, want)
 		}
 	}
