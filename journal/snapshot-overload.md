@@ -84,3 +84,19 @@ So without that capability the cause is a forking thread that loses its core. Wi
 - `break` waits for every host. For one that has just been lost that takes 3 s, and then about 1 s until it leaves.
 - The next leader does not take up forks, so a snapshot that is still storing is lost with the leader, and retaken.
 - Leaving out dead objects on live pages would shrink a process by a third, but needs a map of them in the file.
+
+## What safer storing and stricter forks cost
+
+Each figure is from one run of `bench/crowd` of about a minute, on four cores of a busy machine, with `--snapshot-disk 3GB`. There was no control without lull. 250 engineers, and runs of ten minutes, were not measured.
+
+| Options | Build | Clock rate | Until the stack is read: median, p99 | The checker |
+|---|---|---|---|---|
+| `--fleet overloaded --users 20 --rounds 5` | 271bf329 | 0.31 | 2.7 s, 18 s | 34 aborts, and deadline errors |
+| | After | 0.31 | 1.3 s, 11 s | 35 aborts, and deadline errors |
+| `--users 10 --period 20s --rounds 3 --watchers 30 --record-every 10` | 271bf329 | 0.28 | 244 ms, 375 ms | Clean; largest jump 0.2 ms |
+| | After | 0.28 | 245 ms, 494 ms | Clean; largest jump 17.6 ms, which was not traced |
+| `--users 10 --period 15s --rounds 4 --kill-leader --kill-reader --kill-host` | After | 0.98 | 159 ms, 2.1 s | Clean |
+
+No stored snapshot was lost in any. The overloaded fleet asks for 1,200 requests a second, and these cores served under 400.
+An earlier run of it after the changes, with nine rounds, had a rate of 0.19 and 32 aborts. There, and at 271bf329, many snapshots had another order than the one just sent.
+The likely cause is an engineer's earlier request that was still queued. The benchmark now tells those from a colleague's, but the next run had neither.
