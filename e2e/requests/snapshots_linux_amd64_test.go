@@ -50,6 +50,9 @@ func TestASnapshotNeedsNoBreakpoint(t *testing.T) {
 	}
 	file := filepath.Join(o.Dir, "stuck.lull")
 	ada.Do("save", "--hit", hit.ID, file)
+	for _, command := range []string{"requests", "pause", "discard"} {
+		ada.Refused("has no fleet", "open", file, command)
+	}
 	if got := ada.Do("open", file, "print", "ticket"); !strings.Contains(got, `"2"`) || !strings.Contains(ada.Do("hits", "--mine"), hit.ID) {
 		t.Errorf("its file has the ticket %s, or its hit is not listed", got)
 	}

@@ -51,7 +51,7 @@ func (c *coordinator) routes() http.Handler {
 	api.EvalGroup.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(look)), c.stacks.EvalGroup)
 	api.GetGoroutines.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(look)), c.requests.GetGoroutines)
 	api.GetCalls.Handle(mux, limit, c.atWork(look), c.requests.GetCalls)
-	api.GetRequests.Handle(mux, limit, c.atWork(look), c.requests.GetRequests)
+	api.GetRequests.Handle(mux, limit, c.withFleet(c.atWork(look)), c.requests.GetRequests)
 	api.GetSource.Handle(mux, limit, c.atWork(look), c.stacks.GetSource)
 	api.GetSnapshots.Handle(mux, limit, look, c.taking.GetSnapshots)
 	api.GetSteps.Handle(mux, limit, c.atWork(look), c.taking.GetSteps)
@@ -69,9 +69,9 @@ func (c *coordinator) routes() http.Handler {
 	api.Recount.Handle(mux, limit, c.atWork(snapshot), confirmed(c, c.breakpoints.Recount))
 	api.Clear.Handle(mux, limit, c.atWork(snapshot), confirmed(c, c.breakpoints.Clear))
 	api.GetSaved.Handle(mux, limit, c.atWork(snapshot), c.taking.GetSaved)
-	api.Discard.Handle(mux, limit, c.atWork(snapshot), confirmed(c, c.taking.Discard))
-	api.TakeSnapshot.Handle(mux, limit, c.atWork(snapshot), confirmed(c, c.requests.TakeSnapshot))
-	api.Pause.Handle(mux, limit, c.atWork(debug), confirmed(c, c.pauses.Pause))
+	api.Discard.Handle(mux, limit, c.withFleet(c.atWork(snapshot)), confirmed(c, c.taking.Discard))
+	api.TakeSnapshot.Handle(mux, limit, c.withFleet(c.atWork(snapshot)), confirmed(c, c.requests.TakeSnapshot))
+	api.Pause.Handle(mux, limit, c.withFleet(c.atWork(debug)), confirmed(c, c.pauses.Pause))
 	api.Continue.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(debug)), confirmed(c, c.pauses.Resume))
 	api.Step.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(debug)), confirmed(c, c.steps.Step))
 	api.Set.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(debug)), c.stacks.Set)
@@ -170,5 +170,15 @@ func (c *coordinator) atWork(guard rpc.Guard) rpc.Guard {
 			c.pauses.NoteWork(access.CallerOf(ctx).Name)
 		}
 		return ctx, err
+	}
+}
+
+// withFleet refuses a call under lull open. Its answer would be of an empty fleet, and its changes would not reach the file.
+func (c *coordinator) withFleet(guard rpc.Guard) rpc.Guard {
+	if !c.member.config.Saved {
+		return guard
+	}
+	return func(*http.Request) (context.Context, error) {
+		return nil, rpc.Errorf(rpc.Invalid, "a saved snapshot has no fleet, and cannot be changed: read it with stack, tree, goroutines or print")
 	}
 }
