@@ -9,6 +9,6 @@ A late store to a slot is made up for only when the variable is read by its own 
 
 **Fix.** A breakpoint is also moved past an earlier line's arithmetic on a slot, which cannot be a spill.
 
-**What is left.** By reading, a plain copy to the slot can be late in the same way. No program has shown it. Moving past every such copy would move breakpoints past spills too, and was not tried.
+**What is left.** A plain copy to the slot can be late in the same way, and the value is then [marked](pointer-shows-old-value-unmarked.md). Moving past every such copy would move breakpoints past spills too, and was not tried.
 
 **Test.** `TestALocalBehindAPointerMatchesItsRecord`.

@@ -3,12 +3,14 @@ package inspect
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/reader/symbols"
 )
 
@@ -135,6 +137,9 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 		found.Places = append(found.Places, place)
 	}
 	found.Warning = strings.Trim(found.Note+"; "+inferred.warning(s.places.Unoptimise(first.Func)), "; ")
+	if slices.ContainsFunc(sites, func(site places.Site) bool { return site.MayBeLate }) {
+		found.Warning = strings.TrimPrefix(found.Warning+"; "+lateWarning, "; ")
+	}
 	if hasComputedKey {
 		found.Warning = strings.TrimPrefix(found.Warning+"; "+computedKeyWarning, "; ")
 	}

@@ -157,6 +157,12 @@ func (c lineCopy) changesInPlace(i int) bool {
 	return c.Code[i].To.Kind == machine.Slot && !c.Code[i].OnlyMoves
 }
 
+// storesAtAddress reports whether an instruction writes to a slot whose address is taken. That is no spill either.
+func (c lineCopy) storesAtAddress(i int) bool {
+	to := c.Code[i].To
+	return to.Kind == machine.Slot && slices.ContainsFunc(c.Code, func(in machine.Instruction) bool { return in.Exposes == to })
+}
+
 // pastEarlierLines moves an instruction on to the line's first anchor, if an earlier line, or code around the
 // copy, has yet to take effect there. The optimiser starts on a line's arithmetic as soon as the operands are known.
 func (c lineCopy) pastEarlierLines(start int) int {
@@ -181,9 +187,15 @@ func (c lineCopy) isSunk(i int, source Source) bool {
 }
 
 // isHoisted reports whether an instruction runs straight into a call or a store of a statement that comes before its own.
+// An inlined literal shares the variables around it, so for its code a store in the frame counts too.
 func (c lineCopy) isHoisted(i int, source Source) bool {
+	owner := c.innermost[i].Func
+	sharesFrame := owner != nil && owner.Inlined != nil && IsLiteral(owner) && !IsLoopBody(owner)
+	hasEffect := func(i int) bool {
+		return c.hasEffect(i) || sharesFrame && (c.changesInPlace(i) || c.storesAtAddress(i))
+	}
 	for steps := len(c.Code); steps > 0; steps-- {
-		if line := c.lineAt(i); 0 < line && line < c.line && c.hasEffect(i) && !source.IsOneStatement(line, c.line) && (!source.IsMissing || lasts(&c.Code[i])) {
+		if line := c.lineAt(i); 0 < line && line < c.line && hasEffect(i) && !source.IsOneStatement(line, c.line) && (!source.IsMissing || lasts(&c.Code[i])) {
 			return true
 		}
 		next := slices.DeleteFunc(slices.Clone(c.Code[i].Next), func(to int) bool { return len(c.Code[i].Next) > 1 && c.PanicsFrom(to) })

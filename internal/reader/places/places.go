@@ -56,6 +56,8 @@ type Site struct {
 	When *cond.Expr
 	// Ahead says that its instruction bears another line, which leads into its own.
 	Ahead bool
+	// MayBeLate says that later lines take effect before it. Only the source, which is missing, would tell if they are its operands.
+	MayBeLate bool
 
 	// doubt, if not empty, says why its hits may not be the runs of its line.
 	doubt string

@@ -16,10 +16,11 @@ import (
 // A lineCopy is the code of one copy of a line, with the calls that are inlined there.
 type lineCopy struct {
 	machine.Code
-	flow   *machine.Blocks
-	lineAt func(instruction int) int
-	line   int
-	body   int // the first instruction after the prologue
+	flow      *machine.Blocks
+	lineAt    func(instruction int) int
+	innermost []symbols.Call // by instruction
+	line      int
+	body      int // the first instruction after the prologue
 	// Its instructions that do more than move or compare, and the anchors among
 	// those. Each is in the order that they run, and none is aside.
 	work, anchors []int
@@ -68,6 +69,7 @@ func (f Finder) atStartOfRun(fn *Function, at Site, line int, marked bool) Site 
 	trap := c.Find(at.PC)
 	at.lasting = slices.ContainsFunc(c.anchors, func(i int) bool { return lasts(&c.Code[i]) })
 	at.isInEachCopy = f.alwaysCalls(fn, at.Func, c)
+	at.MayBeLate = source.IsMissing && line != wholeCopy && slices.ContainsFunc(c.leadingTo(trap, c.hasEffect), func(i int) bool { return c.lineAt(i) > line })
 	switch around := c.Avoiding(c.body, trap); {
 	case mayBeLoop && !isLoop:
 		at.doubt = "may begin a loop or be in one, and its host lacks the source that would tell"
@@ -132,7 +134,7 @@ func (f *Function) isAside(block int) bool {
 
 func (f *Function) copyOf(instance *symbols.Func, file string, line int) lineCopy {
 	flow := f.flow
-	c := lineCopy{Code: f.Code, flow: flow, line: line, body: f.body, lineAt: func(i int) int { return f.lineIn(instance, file, i) }}
+	c := lineCopy{Code: f.Code, flow: flow, innermost: f.innermost, line: line, body: f.body, lineAt: func(i int) int { return f.lineIn(instance, file, i) }}
 	for _, block := range flow.Order {
 		if f.aside[block] {
 			continue

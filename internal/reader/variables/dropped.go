@@ -55,13 +55,19 @@ func (f *Finder) Overwriting(pc uint64, stores func(file string) []history.Store
 }
 
 // Unsettled returns the instructions whose stores the optimiser was free to rearrange around an address: all up to the next call
-// or branch, and the last store before. Only inference says that this memory is as the source has it. In kept code there are none.
+// or branch, and the last store before. Only inference says that this memory is as the source has it. In kept code
+// there are only the stores to the frame that earlier lines have yet to make. A variable is read with those in mind, but a pointer to it is not.
 func (f *Finder) Unsettled(pc uint64) (ahead []*machine.Instruction, behind []Merge) {
 	fn, calls := f.optimisedAt(pc), f.table.CallsAt(pc)
-	if fn == nil || len(calls) == 0 || fn.isKept(calls[0].Func) {
+	if fn == nil || len(calls) == 0 {
 		return nil, nil
 	}
 	goal := fn.code.Find(pc)
+	if fn.isKept(calls[0].Func) {
+		return slices.DeleteFunc(fn.straightFrom(goal), func(in *machine.Instruction) bool {
+			return !fn.isNearExposed(in.To) || orderOf(f.table.CallsAt(in.PC), calls) >= 0
+		}), nil
+	}
 	return fn.straightFrom(goal), slices.DeleteFunc(fn.lastStores(goal), func(m Merge) bool { return m.IsLost })
 }
 

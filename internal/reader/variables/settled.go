@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/reader/machine"
+	"lull.example/lull/internal/reader/symbols"
 )
 
 // Stores to kept variables are in the source's order. But the compiler may move a line's arithmetic
@@ -97,12 +98,19 @@ func (x *lister) mayUseAddress(exposure int) bool {
 // order is negative for an instruction of an earlier line than the frame is on, and positive for one
 // of a later line. Within a call that is inlined, it goes by the lines of that.
 func (x *lister) order(i int) int {
-	own, other := x.fn.table.CallsAt(x.At), x.fn.table.CallsAt(x.fn.code[i].PC)
+	own := slices.Clone(x.fn.table.CallsAt(x.At))
+	for depth := range own {
+		if own[depth].Func == x.Func {
+			own[depth].Line = x.Line
+		}
+	}
+	return orderOf(x.fn.table.CallsAt(x.fn.code[i].PC), own)
+}
+
+// orderOf compares two places in one compiled function, by the outermost call in which their lines differ.
+func orderOf(other, own []symbols.Call) int {
 	for depth := 1; depth <= min(len(own), len(other)); depth++ {
 		a, b := other[len(other)-depth], own[len(own)-depth]
-		if b.Func == x.Func {
-			b.Line = x.Line
-		}
 		if a.Func != b.Func {
 			break
 		}
