@@ -114,6 +114,7 @@ func (c *ownCompile) parse() error {
 // edit gives the sources their edits, and returns the first mistake that it found in them.
 func (c *ownCompile) edit() (edited bool, mistake error) {
 	p := keep.Package{Path: flagValue(c.command, "-p"), Positions: c.positions, Importer: c.imports.importer(c.positions), Optimised: !slices.Contains(c.command, "-N")}
+	p.FusesProducts = os.Getenv("GOAMD64") >= "v3"
 	p.SharesLoopVariables, p.BarsLineDirectives = map[*ast.File]bool{}, map[*ast.File]bool{}
 	for i, s := range c.sources {
 		if c.unparsed[i] == nil {

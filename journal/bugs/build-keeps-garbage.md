@@ -10,4 +10,4 @@ Found by a model tester of what lull does inside a service: 64 MiB stayed for as
 
 **Cost.** `set` may refuse such a variable, unless the build has `--debug-main`.
 
-**Left.** Uses are ordered by their place in the source, so a pointer that is used later only on another branch is still kept. So is one in a variable that cannot have a copy. Go's own `test/fixedbugs/issue32477.go` still fails: an argument's object is finalised later than in the plain build, when its function panics. The cause was not found.
+**Left.** Branches and loops were [fixed later](build-keeps-finished-buffers.md). Go's own `test/fixedbugs/issue32477.go` still fails: an argument's object is finalised later than in the plain build, when its function panics. The cause was not found.

@@ -99,12 +99,22 @@ func (e *editor) methodFor(v *variable) method {
 		return pinned
 	case level < serving && (e.mayGrowInFrame(v) || e.isAssignedInTightLoop(v)), level == hot && v.isResult && !hasPointers(v.Type()):
 		return notKept
-	case (level > hot || v.isParameter()) && !e.isBusy(v) && !e.outlivesAPointer(v):
+	case (level > hot || v.isParameter()) && !e.isBusy(v) && !e.keepsGarbage(v, pinned) && !e.mayBeFused(v):
 		return pinned
-	case v.canBeCopied():
+	case v.canBeCopied() && !e.keepsGarbage(v, copied):
 		return copied
+	case e.keepsGarbage(v, pinned), e.mayBeFused(v):
+		return notKept
 	}
 	return pinned
+}
+
+// mayBeFused reports whether a variable may be part of a sum that takes a product unrounded. With an operand in memory, the compiler would round it.
+func (e *editor) mayBeFused(v *variable) bool {
+	return e.FusesProducts && slices.ContainsFunc(parts(v.Type()), func(part types.Type) bool {
+		basic, isBasic := part.Underlying().(*types.Basic)
+		return isBasic && basic.Info()&(types.IsFloat|types.IsComplex) != 0
+	})
 }
 
 // isAssignedInTightLoop reports whether a copy would cost a store in each turn of a loop that only computes. Such a

@@ -25,6 +25,8 @@ type Package struct {
 	Importer  types.Importer
 	// Optimised is false for --debug-main.
 	Optimised bool
+	// FusesProducts says that the compiler may multiply and add with one rounding.
+	FusesProducts bool
 	// SharesLoopVariables is true of a file in a language before Go 1.22.
 	SharesLoopVariables map[*ast.File]bool
 	// BarsLineDirectives is true of a file in which the edits may have none.

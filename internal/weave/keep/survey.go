@@ -27,6 +27,7 @@ type function struct {
 	unresolved bool
 	// lastStamp is the end of the last statement of its own block that the editor has followed with a stamp.
 	lastStamp token.Pos
+	flow      *flow // see flowOf
 }
 
 // A variable is a local one, with all that the source does to it.
