@@ -69,3 +69,12 @@ func TestAnOwnPackageWinsOverAStandardNamesake(t *testing.T) {
 	r.compile()
 	equal(t, "the file", path.Base(must.Get(r.start(t).Resolve("fmt.Scanln", "")).File), "own.go")
 }
+
+func TestAPackageMayDeclareTheNameUnsafe(t *testing.T) {
+	t.Parallel()
+	r := &trial{T: t, build: "default", dir: t.TempDir()}
+	program := written("scopes")
+	program.Files["flag.go"] = "package main\nvar unsafe bool"
+	must.Succeed(t, program.Write(r.dir))
+	r.compile() // which fails on a warning
+}

@@ -17,7 +17,7 @@ import (
 func (x *setter) MayBeString(addr, size uint64) bool {
 	search := byteSearch{setter: x, wanted: variables.Span{Start: addr, End: addr + size}, seen: map[typedAddress]bool{}}
 	for b, v := range x.located {
-		copiesStrings := x.mem.File.CallRecords != 0 && x.tables.libraries.OwnsPackage(b.frame.Compiled.Unit.Path)
+		copiesStrings := x.mem.File.CopiesStrings && x.tables.libraries.OwnsPackage(b.frame.Compiled.Unit.Path)
 		if size > 0 && !copiesStrings && search.finds(v) {
 			return true
 		}

@@ -45,10 +45,10 @@ type Edit struct {
 // The runtime has the count of collections as a number that no object has for an address. It is
 // a pointer here since the DWARF gives the slot of a variable only if that has one in it.
 const Support = `
-import "unsafe"
+import lullUnsafe "unsafe"
 
 //go:linkname lullCycles runtime.lullCycles
-var lullCycles unsafe.Pointer
+var lullCycles lullUnsafe.Pointer
 ` + messageSupport + jobSupport
 
 // Edits returns those of each file, in the order in which those at one place must be made. An

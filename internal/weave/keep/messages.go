@@ -16,10 +16,10 @@ import (
 // messageSupport is the part of Support that these edits need.
 const messageSupport = `
 //go:linkname lullWork runtime.lullWork
-func lullWork() unsafe.Pointer
+func lullWork() lullUnsafe.Pointer
 
 //go:linkname lullResume runtime.lullResume
-func lullResume(before unsafe.Pointer)
+func lullResume(before lullUnsafe.Pointer)
 
 //go:linkname lullTook runtime.lullTook
 func lullTook()
