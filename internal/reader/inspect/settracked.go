@@ -20,8 +20,9 @@ var (
 // MayBeTracked implements values.Space. It takes a type with no pointers.
 func (x *setter) MayBeTracked(typ types.Type) bool {
 	var shapes []string
+	makesWeak := x.tables.makesWeakPointers() // the standard library makes some to bytes, but only to its own
 	for _, fn := range x.tables.table.Funcs() {
-		if match := trackerFunction().FindStringSubmatch(fn.Name); match != nil {
+		if match := trackerFunction().FindStringSubmatch(fn.Name); match != nil && (makesWeak || !strings.HasPrefix(fn.Name, "weak.")) {
 			shapes = append(shapes, match[1])
 		}
 	}
@@ -33,6 +34,21 @@ func (x *setter) MayBeTracked(typ types.Type) bool {
 		return slices.ContainsFunc(finalized, func(other types.Type) bool { return types.Identical(part, other) }) ||
 			slices.ContainsFunc(shapes, func(shape string) bool { return mayHaveShape(part, shape) })
 	})
+}
+
+// makesWeakPointers reports whether the program's own code calls weak.Make, which may be inlined.
+func (s *tables) makesWeakPointers() bool {
+	for _, fn := range s.table.Funcs() {
+		if fn.Entry == 0 || !s.libraries.OwnsPackage(fn.Package()) {
+			continue
+		}
+		for _, call := range s.places.Machine.Outline(fn).Calls {
+			if callee := s.places.Machine.Callee(call); callee != nil && strings.HasPrefix(callee.Name, "weak.") {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func typesWithFinalizers(program *expr.Program, names []string) (list []types.Type) {
