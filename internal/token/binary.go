@@ -37,8 +37,6 @@ type Binary struct {
 	TagOffset uint64
 	// Unhooked lists the transports that the hooks did not fit.
 	Unhooked []string
-	// CopiesStrings says that []byte(s) is always a copy in the program's own packages.
-	CopiesStrings bool
 
 	outdated bool
 }
@@ -72,11 +70,10 @@ func LocateToRead(exe *elf.File) (Binary, error) {
 		return Binary{}, err
 	}
 	return Binary{
-		Core:          section.Addr + uint64(at),
-		TagOffset:     c.stateOffset + uint64(unsafe.Offsetof(abi.LullG{}.Tag)),
-		Unhooked:      unhookedIn(data),
-		outdated:      c.outdated,
-		CopiesStrings: c.copiesStrings,
+		Core:      section.Addr + uint64(at),
+		TagOffset: c.stateOffset + uint64(unsafe.Offsetof(abi.LullG{}.Tag)),
+		Unhooked:  unhookedIn(data),
+		outdated:  c.outdated,
 	}, nil
 }
 

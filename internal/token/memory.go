@@ -61,13 +61,10 @@ const compatibleSince = 9
 // longHoldsSince is the first version that tells a snapshot's hold on a reply from a capture's.
 const longHoldsSince = 10
 
-// copiesStringsSince is the first version whose builds always copy in []byte(s).
-const copiesStringsSince = 10
-
 type core struct {
 	incarnation                           Incarnation
 	serves, fetches, traces, outdated     bool
-	hasLongHolds, copiesStrings           bool
+	hasLongHolds                          bool
 	stateOffset, goidOffset, statusOffset uint64
 	gSize                                 uint64 // of the part that is read
 	allGs, allGCount                      uint64
@@ -95,18 +92,17 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 		return core{}, ErrOtherVersion
 	}
 	found := core{
-		incarnation:   Incarnation(b.u64(unsafe.Offsetof(c.Incarnation))),
-		serves:        b.u64(unsafe.Offsetof(c.Serves)) != 0,
-		fetches:       version >= compatibleSince && b.u64(unsafe.Offsetof(c.Fetches)) != 0,
-		outdated:      version < compatibleSince,
-		hasLongHolds:  version >= longHoldsSince,
-		copiesStrings: version >= copiesStringsSince,
-		traces:        b.u64(unsafe.Offsetof(c.Traces)) != 0,
-		stateOffset:   b.u64(unsafe.Offsetof(c.StateOffset)),
-		goidOffset:    b.u64(unsafe.Offsetof(c.GoidOffset)),
-		statusOffset:  b.u64(unsafe.Offsetof(c.StatusOffset)),
-		allGs:         b.u64(unsafe.Offsetof(c.AllGs) + wordSize), // the interface's data word
-		allGCount:     b.u64(unsafe.Offsetof(c.AllGCount)),
+		incarnation:  Incarnation(b.u64(unsafe.Offsetof(c.Incarnation))),
+		serves:       b.u64(unsafe.Offsetof(c.Serves)) != 0,
+		fetches:      version >= compatibleSince && b.u64(unsafe.Offsetof(c.Fetches)) != 0,
+		outdated:     version < compatibleSince,
+		hasLongHolds: version >= longHoldsSince,
+		traces:       b.u64(unsafe.Offsetof(c.Traces)) != 0,
+		stateOffset:  b.u64(unsafe.Offsetof(c.StateOffset)),
+		goidOffset:   b.u64(unsafe.Offsetof(c.GoidOffset)),
+		statusOffset: b.u64(unsafe.Offsetof(c.StatusOffset)),
+		allGs:        b.u64(unsafe.Offsetof(c.AllGs) + wordSize), // the interface's data word
+		allGCount:    b.u64(unsafe.Offsetof(c.AllGCount)),
 	}
 	const maxGSize = 4096
 	if found.gSize = max(found.stateOffset, found.goidOffset, found.statusOffset); found.gSize > maxGSize {

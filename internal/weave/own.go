@@ -47,8 +47,6 @@ func isDependency(file string) bool {
 const (
 	// keepFlags stop the compiler from giving one slot to two variables.
 	keepFlags = "-d=mergelocals=0"
-	// copyFlag gives []byte(s) bytes of its own even if the program never writes to them, since lull set may.
-	copyFlag = "-d=zerocopy=0"
 	// debugFlags stop it from taking a variable that is never assigned for a constant, which it does even with -N.
 	debugFlags = keepFlags + ",literalallochash=qn"
 )
@@ -66,7 +64,7 @@ type ownCompile struct {
 
 // compileOwn compiles a package once, with the edits of package keep.
 func compileOwn(command, files []string) error {
-	c := &ownCompile{command: append(slices.Clip(command), copyFlag), files: files, dir: workFolder(command), positions: token.NewFileSet()}
+	c := &ownCompile{command: command, files: files, dir: workFolder(command), positions: token.NewFileSet()}
 	var err error
 	if c.imports, err = readImportConfig(flagValue(command, "-importcfg")); err != nil {
 		return err

@@ -6,8 +6,8 @@ Found by a model tester of values, expressions and steps.
 
 **Cause.** The compiler leaves out the copy in `[]byte(s)` when escape analysis shows that nothing writes to the slice. `set` knew only of strings in the binary's constants.
 
-**Fix.** `lull build` compiles the program's own packages with `-d=zerocopy=0`, so the assignment works there. In other code, `set` refuses bytes that it reaches through a slice or pointer on a stack. A slice in the heap or in a global has escaped, and so is always a copy.
+**Fix.** `set` refuses bytes that it reaches through a slice or pointer on a stack. A slice in the heap or in a global has escaped, and so is always a copy.
 
-**Cost.** In own code such a conversion copies again, as before Go 1.22, and allocates above 32 bytes. In plain builds and in libraries' frames, the elements of a local byte slice can no longer be set, unless they are a global's. Looking for conversions in the source was ruled out: without types, one to a named slice looks like a call.
+**Cost.** Making the compiler copy was [tried and undone](build-copies-string-each-turn.md). The elements of a local byte slice can no longer be set, unless they are a global's. Looking for conversions in the source was ruled out: without types, one to a named slice looks like a call.
 
 **Test.** `TestASetDoesWhatGoWouldOrIsRefused` in internal/reader/inspect.

@@ -6,8 +6,8 @@ Found by a model tester of values, expressions and steps.
 
 **Cause.** As in [set-bytes-changes-string](set-bytes-changes-string.md): `raw` had the read-only bytes of a string constant.
 
-**Fix.** Own code from `lull build` always copies. Elsewhere `set` refuses to give such bytes to another variable. A slice can still be set to a part of itself.
+**Fix.** `set` refuses to give such bytes to another variable. A slice can still be set to a part of itself.
 
-**Cost.** In plain builds and in libraries' frames, one local byte slice cannot be assigned to another.
+**Cost.** One local byte slice cannot be assigned to another.
 
 **Test.** `TestASetDoesWhatGoWouldOrIsRefused` in internal/reader/inspect.

@@ -11,14 +11,12 @@ import (
 
 // The compiler makes no copy for []byte(s) if it can prove that the program never writes to the slice. Such a slice has the string's
 // own bytes, which may be read-only. The proof fails for a slice that is stored in the heap or in a global, so only a stack can hold one.
-// lull build turns the optimisation off in the program's own packages.
 
 // MayBeString implements values.Space. It judges by the variables that the assignment names.
 func (x *setter) MayBeString(addr, size uint64) bool {
 	search := byteSearch{setter: x, wanted: variables.Span{Start: addr, End: addr + size}, seen: map[typedAddress]bool{}}
-	for b, v := range x.located {
-		copiesStrings := x.mem.File.CopiesStrings && x.tables.libraries.OwnsPackage(b.frame.Compiled.Unit.Path)
-		if size > 0 && !copiesStrings && search.finds(v) {
+	for _, v := range x.located {
+		if size > 0 && search.finds(v) {
 			return true
 		}
 	}

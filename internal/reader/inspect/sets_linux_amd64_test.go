@@ -13,9 +13,10 @@ func TestASetDoesWhatGoWouldOrIsRefused(t *testing.T) {
 	const sharesBytes = "a string's too"
 	for build, cases := range map[string][]struct{ function, statements, refusal, result string }{
 		"default": {
-			{"initial", "data[0] = 'X'", "", "aaX"},
-			{"initial", "l.body[0] = 'X'", "", "aaX"},
-			{"overwrite", "into = from", "", "yy"},
+			{"initial", "data[0] = 'X'", sharesBytes, "aaa"},
+			{"initial", "l.body[0] = 'X'", sharesBytes, "aaa"},
+			{"initial", `data = []byte("X")`, "", "aaX"},
+			{"overwrite", "into = from", sharesBytes, "y."},
 			{"global", "main.limit = 100", "just read", "7"},
 			{"framed", "t.size = 100", "just read", "7"},
 			{"unread", "t.size = 100", "", "97"},

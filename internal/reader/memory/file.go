@@ -38,8 +38,6 @@ type File struct {
 	Bias, Entry uint64
 	Image       stack.Span // all that is loaded
 	CallRecords uint64     // zero unless it was built by lull build
-	// CopiesStrings is as in token.Binary.
-	CopiesStrings bool
 
 	mapping    *mapping
 	constant   []constantSegment
@@ -113,7 +111,6 @@ func (e *File) readHeaders(mapped []byte, base uint64) error {
 	switch woven, err := token.LocateToRead(headers); {
 	case err == nil:
 		e.CallRecords = woven.Core + e.Bias
-		e.CopiesStrings = woven.CopiesStrings
 	case !errors.Is(err, token.ErrNotWoven):
 		return err
 	}

@@ -64,7 +64,7 @@ type keptCopy struct {
 }
 
 // ErrMayBeString refuses an assignment that might change a string, or let the program do so.
-var ErrMayBeString = errors.New("the compiler may have let those bytes be a string's too: assign a new slice, or use a frame of the program's own code from `lull build`")
+var ErrMayBeString = errors.New("the compiler may have let those bytes be a string's too: assign a new slice")
 
 var (
 	errAllocates = errors.New("that needs a new object in the service's heap, and lull runs no code there: use one that the service has")
