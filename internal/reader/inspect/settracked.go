@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"crypto/ed25519"
 	"go/types"
 	"slices"
 	"strings"
@@ -20,9 +21,10 @@ var (
 // MayBeTracked implements values.Space. It takes a type with no pointers.
 func (x *setter) MayBeTracked(typ types.Type) bool {
 	var shapes []string
-	makesWeak := x.tables.makesWeakPointers() // the standard library makes some to bytes, but only to its own
+	// Every HTTP server has the copies for bytes, since crypto/ed25519 tracks the keys that it signs with.
+	isReached := x.image().Size(typ) == ed25519.PrivateKeySize || x.tables.callsTrackers()
 	for _, fn := range x.tables.table.Funcs() {
-		if match := trackerFunction().FindStringSubmatch(fn.Name); match != nil && (makesWeak || !strings.HasPrefix(fn.Name, "weak.")) {
+		if match := trackerFunction().FindStringSubmatch(fn.Name); match != nil && isReached {
 			shapes = append(shapes, match[1])
 		}
 	}
@@ -36,14 +38,14 @@ func (x *setter) MayBeTracked(typ types.Type) bool {
 	})
 }
 
-// makesWeakPointers reports whether the program's own code calls weak.Make, which may be inlined.
-func (s *tables) makesWeakPointers() bool {
+// callsTrackers reports whether the program's own code calls AddCleanup, or weak.Make, which may be inlined.
+func (s *tables) callsTrackers() bool {
 	for _, fn := range s.table.Funcs() {
 		if fn.Entry == 0 || !s.libraries.OwnsPackage(fn.Package()) {
 			continue
 		}
 		for _, call := range s.places.Machine.Outline(fn).Calls {
-			if callee := s.places.Machine.Callee(call); callee != nil && strings.HasPrefix(callee.Name, "weak.") {
+			if callee := s.places.Machine.Callee(call); callee != nil && (callee.Package() == "weak" || strings.HasPrefix(callee.Name, "runtime.AddCleanup[")) {
 				return true
 			}
 		}
