@@ -79,6 +79,8 @@ const (
 	Linger = 2 * time.Second
 	// RescueTime is how long the controller has to end a pause in which kubelet would kill a deleted pod.
 	RescueTime = 10 * time.Second
+	// KubeletCounts is what the controller tells a node in place of a time, if a deletion has named its own grace period.
+	KubeletCounts time.Duration = -1
 	// leastGrace is the 2 s that kubelet gives any container after SIGTERM, and a second for the signal to be sent.
 	leastGrace = 3 * time.Second
 )

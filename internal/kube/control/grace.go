@@ -20,12 +20,18 @@ import (
 // boundDeletions tells each node how much fleet time its deleted pods' containers have at most. A container's hook does that
 // more exactly, but an ephemeral container has no hook, and one that is out of memory cannot run it. See the package kube/grace.
 func (c *controller) boundDeletions(ctx context.Context) error {
-	deleted := slices.DeleteFunc(list[core.Pod](c.cache.pods), func(pod *core.Pod) bool { return pod.DeletionTimestamp == nil })
+	deleted := slices.DeleteFunc(list[core.Pod](c.cache.pods), func(pod *core.Pod) bool {
+		return pod.DeletionGracePeriodSeconds == nil || *pod.DeletionGracePeriodSeconds == 0 || pod.Annotations[kube.GraceAnnotation] == ""
+	})
 	return askEach(deleted, func(pod *core.Pod) (err error) {
 		needs, isLengthened := timeToStop(pod)
+		own, _ := strconv.ParseInt(pod.Annotations[kube.GraceAnnotation], 10, 64)
+		if !isLengthened && *pod.DeletionGracePeriodSeconds > own { // a shorter one may be a second deletion's, which kubelet ignores
+			needs = kube.KubeletCounts
+		}
 		for _, container := range statusesOf(pod) {
 			id := idOf(container)
-			if isLengthened && container.State.Running != nil && id != "" && err == nil {
+			if container.State.Running != nil && id != "" && err == nil {
 				_, err = askNode(ctx, http.MethodPost, pod.Status.HostIP, "/end/"+url.PathEscape(id)+"/"+needs.String(), c.Enroller.Key.Warrant(id, needs))
 			}
 		}

@@ -35,6 +35,8 @@ type Ender struct {
 type countdown struct {
 	left time.Duration
 	at   reading
+	// spared means that kubelet has a period that the deletion named, which may be longer than the hook knows.
+	spared bool
 }
 
 // A reading is of both clocks. A node whose agent has never run has no fleet clock.
@@ -120,12 +122,12 @@ func (e *Ender) now() reading {
 	return reading{real: time.Now(), fleet: fleet, hasFleet: err == nil}
 }
 
-// endAfter never puts an end off, so it can be told the same again and again.
+// endAfter keeps the earliest end, or kube.KubeletCounts, so it can be told the same again and again.
 func (e *Ender) endAfter(first proc.ID, left time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if count := e.left[first]; count == nil || left < count.left {
-		e.left[first] = &countdown{left: left, at: e.now()}
+		e.left[first] = &countdown{left: left, at: e.now(), spared: left == kube.KubeletCounts}
 	}
 }
 
@@ -137,7 +139,7 @@ func (e *Ender) endOverdue() {
 		count.left, count.at = count.left-now.since(count.at), now
 		if !first.Alive() {
 			delete(e.left, first)
-		} else if count.left <= 0 {
+		} else if count.left <= 0 && !count.spared {
 			slog.Info("ending a container that has outlived its grace period", "pid", first.Pid, "error", unix.Kill(first.Pid, unix.SIGKILL))
 		}
 	}

@@ -2,6 +2,7 @@ package grace
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -29,7 +30,7 @@ func TestMain(m *testing.M) {
 	if notes == "" {
 		os.Exit(m.Run())
 	}
-	fmt.Println(notes.EndAfter(testPeriod))
+	fmt.Println(errors.Join(notes.EndAfter(testPeriod), syscall.Chroot(string(notes)))) // as some servers do
 	_, _ = io.Copy(os.Stdout, os.Stdin)
 }
 
@@ -60,6 +61,8 @@ func TestGraceIsCountedInFleetTime(t *testing.T) {
 	ender.notes, ender.clock = Notes(t.TempDir()), func() (int64, error) { return int64(fleet), nil }
 	_, answers := startContainer(t, ender.notes)
 	_, otherAnswers := startContainer(t, Notes(t.TempDir()))
+	spared, sparedAnswers := startContainer(t, ender.notes)
+	ender.endAfter(spared, kube.KubeletCounts)
 	synctest.Test(t, func(t *testing.T) {
 		pass := func(seconds int, rate float64) {
 			for range seconds {
@@ -76,7 +79,7 @@ func TestGraceIsCountedInFleetTime(t *testing.T) {
 			t.Fatal("the container was killed after 29 of its 30 seconds")
 		}
 		pass(1, 1)
-		if answers() || !otherAnswers() {
+		if answers() || !otherAnswers() || !sparedAnswers() {
 			t.Error("after the grace period, the container lives, or another was killed")
 		}
 	})

@@ -10,11 +10,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
+	"strings"
 	"time"
 
 	"lull.example/lull/internal/base/proc"
 )
+
+const deepestChroot = 32
 
 // Notes is a folder of short texts. Each is the target of a symbolic link, so the node reads one without opening a pod's file.
 type Notes string
@@ -22,12 +24,12 @@ type Notes string
 // Write replaces a note.
 func (n Notes) Write(name string, values ...any) error {
 	n.Remove(name)
-	return os.Symlink(fmt.Sprintln(values...), filepath.Join(string(n), name))
+	return os.Symlink(fmt.Sprintln(values...), string(n)+"/"+name)
 }
 
 // Read reports whether there is a note with such values.
 func (n Notes) Read(name string, values ...any) (found bool) {
-	text, err := os.Readlink(filepath.Join(string(n), name))
+	text, err := os.Readlink(string(n) + "/" + name)
 	if err == nil {
 		_, err = fmt.Sscanln(text, values...)
 	}
@@ -35,7 +37,7 @@ func (n Notes) Read(name string, values ...any) (found bool) {
 }
 
 // Remove drops a note, if there is one.
-func (n Notes) Remove(name string) { _ = os.Remove(filepath.Join(string(n), name)) }
+func (n Notes) Remove(name string) { _ = os.Remove(string(n) + "/" + name) }
 
 // EndAfter asks the node to kill the caller's container after this much fleet time.
 func (n Notes) EndAfter(left time.Duration) error {
@@ -66,7 +68,8 @@ func Started() (uint64, error) {
 // The kernel gives a namespace's number out again, so a note counts only for a process that is as old as its writer.
 func (n Notes) asked(container string, process proc.ID) (left time.Duration, found bool) {
 	var writerStart uint64
-	found = Notes(proc.Path(process.Pid, "root"+string(n))).Read(container, &writerStart, &left)
+	top := "root" + strings.Repeat("/..", deepestChroot) // which stops at the container's own root
+	found = Notes(proc.Path(process.Pid, top+string(n))).Read(container, &writerStart, &left)
 	return left, found && process.Start <= writerStart
 }
 

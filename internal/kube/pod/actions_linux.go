@@ -62,15 +62,21 @@ func runCommand(ctx context.Context, args []string) error {
 	}
 	// The runtime gives kubelet no verdict while any process has the helper's output open. So the command gets a pipe
 	// in its place, and a timeout also ends the command's children.
-	output := struct{ io.Writer }{os.Stdout}
-	command.Stdout, command.Stderr, command.WaitDelay = output, output, pollPeriod
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	err := command.Run()
-	if errors.Is(err, exec.ErrWaitDelay) { // it succeeded, and left a child running
-		return nil
+	output, err := command.StdoutPipe()
+	if err != nil {
+		return err
 	}
-	return err
+	command.Stderr, command.SysProcAttr = command.Stdout, &syscall.SysProcAttr{Setpgid: true}
+	err = command.Start()
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() {
+		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // they may have ended
+		_ = output.Close()
+	})()
+	_, _ = io.Copy(os.Stdout, output) // the exit status is the verdict
+	return command.Wait()
 }
 
 func connect(ctx context.Context, address string) error {

@@ -1,6 +1,7 @@
 package pod
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -11,6 +12,8 @@ import (
 	"lull.example/lull/internal/kube"
 	"lull.example/lull/internal/kube/grace"
 )
+
+const unlimited = 365 * 24 * time.Hour
 
 // runStop is a preStop hook. It runs the container's own hook, and has the node count what is left of the grace period.
 func runStop(ctx context.Context, now fleetClock, notes grace.Notes, args []string) error {
@@ -26,7 +29,10 @@ func runStop(ctx context.Context, now fleetClock, notes grace.Notes, args []stri
 	}
 	notes.Read(graceNote(*container), period)
 	forgetProbes(notes, *container)
-	left, err := stop(ctx, now, *period, inFleet(flags.Args(), kube.AgentDir+"/"+kube.SocketFile, *group, *permit))
+	left, err := stop(ctx, now, cmp.Or(*period, unlimited), inFleet(flags.Args(), kube.AgentDir+"/"+kube.SocketFile, *group, *permit))
+	if *period == 0 { // the webhook has not lengthened it, so kubelet counts whichever period it has
+		return err
+	}
 	return errors.Join(err, notes.EndAfter(kube.TimeToEnd(left, *turn)))
 }
 

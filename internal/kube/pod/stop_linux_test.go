@@ -34,6 +34,7 @@ func TestAHookLeavesTheRestOfTheGracePeriodToTheNode(t *testing.T) {
 	const s = time.Second
 	for args, want := range map[string]struct{ hook, rest time.Duration }{
 		"-grace=30s":                 {0, 30 * s},
+		"-grace=0s sleep 10":         {10 * s, 0}, // only an explicit period runs such a pod's hook
 		"-grace=30s sleep 10":        {10 * s, 20 * s},
 		"-grace=5s sleep 30":         {5 * s, 3 * s}, // it still gets SIGTERM, and a moment to act on that
 		"-grace=5s -turn=2 sleep 30": {5 * s, 9 * s},
@@ -121,5 +122,13 @@ func TestATimeoutEndsACommandsChildren(t *testing.T) {
 	timeOut()
 	if said := must.Get(io.ReadAll(child)); len(said) > 0 || <-verdict == nil {
 		t.Errorf("the probe passed, or its child said %q", said)
+	}
+}
+
+func TestAHookLastsUntilItsChildrenHaveWritten(t *testing.T) {
+	done := filepath.Join(t.TempDir(), "done")
+	must.Succeed(t, runCommand(t.Context(), []string{"sh", "-c", "{ sleep 0.3; echo; touch " + done + "; } &"}))
+	if _, err := os.Stat(done); err != nil {
+		t.Error(err)
 	}
 }

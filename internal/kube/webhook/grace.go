@@ -44,7 +44,11 @@ func (e Enroller) lengthenGrace(pod *core.Pod) {
 
 // rewritePreStop has the helper wait out a pause, run the container's own hook, and start the count of its grace period.
 func (e Enroller) rewritePreStop(pod *core.Pod, c *core.Container, helper string, turn int) {
-	command := []string{helper, "stop", "-container=" + c.Name, "-grace=" + pod.Annotations[kube.GraceAnnotation] + "s", fmt.Sprint("-turn=", turn)}
+	grace, _ := strconv.ParseInt(pod.Annotations[kube.GraceAnnotation], 10, 64) // lengthenGrace wrote it
+	if IsSkipped(pod, c.Name) && grace > 0 {
+		grace = keepProbesGrace(c, grace)
+	}
+	command := []string{helper, "stop", "-container=" + c.Name, fmt.Sprintf("-grace=%ds", grace), fmt.Sprint("-turn=", turn)}
 	c.Lifecycle = cmp.Or(c.Lifecycle, &core.Lifecycle{})
 	hook := cmp.Or(c.Lifecycle.PreStop, &core.LifecycleHandler{})
 	if hook.Exec != nil && !IsSkipped(pod, c.Name) {
@@ -57,4 +61,17 @@ func (e Enroller) rewritePreStop(pod *core.Pod, c *core.Container, helper string
 		command = append(command, describe(c, core.ProbeHandler{Exec: hook.Exec, HTTPGet: hook.HTTPGet})...)
 	}
 	c.Lifecycle.PreStop = &core.LifecycleHandler{Exec: &core.ExecAction{Command: command}}
+}
+
+// keepProbesGrace has kubelet count the usual periods after a skipped container's failed probe.
+// It returns the longest, since that container's hook does not know why it runs.
+func keepProbesGrace(c *core.Container, podGrace int64) (longest int64) {
+	longest = podGrace
+	for _, probe := range []*core.Probe{c.StartupProbe, c.LivenessProbe} {
+		if probe != nil {
+			probe.TerminationGracePeriodSeconds = cmp.Or(probe.TerminationGracePeriodSeconds, &podGrace)
+			longest = max(longest, *probe.TerminationGracePeriodSeconds)
+		}
+	}
+	return longest
 }

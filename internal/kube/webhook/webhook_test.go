@@ -120,6 +120,16 @@ spec:
 	}
 }
 
+func TestKubeletCountsTheGracePeriodsOfASkippedContainersProbes(t *testing.T) {
+	object := bytes.Replace(sample(), []byte(`"name":"logs"`), []byte(`"name":"logs","startupProbe":{"terminationGracePeriodSeconds":60}`), 1)
+	_, pod := admit(t, "shop", object)
+	logs := pod.Spec.Containers[1]
+	periods := []*int64{logs.StartupProbe.TerminationGracePeriodSeconds, logs.LivenessProbe.TerminationGracePeriodSeconds}
+	if !reflect.DeepEqual(periods, []*int64{new(int64(60)), new(int64(20))}) || !slices.Contains(logs.Lifecycle.PreStop.Exec.Command, "-grace=60s") {
+		t.Errorf("the container is %v", logs)
+	}
+}
+
 func TestASecondCallPreparesOnlyWhatWasAdded(t *testing.T) {
 	patched, first := admit(t, "shop", sample())
 	if _, second := admit(t, "shop", patched); !reflect.DeepEqual(first, second) {
