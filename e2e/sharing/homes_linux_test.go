@@ -14,8 +14,7 @@ import (
 func TestALoginLeavesACoordinatorsHomeItsReaders(t *testing.T) {
 	t.Parallel()
 	c := countersOn(t, 1)
-	c.Admin.Refused("a coordinator runs in", "login", strings.TrimSpace(c.Admin.Do("invite", "--user", "ada")))
-	c.Admin.Do("login", strings.TrimSpace(c.Admin.Do("invite", "--user", "bob", "--role", "admin")))
+	c.Admin.Do("login", strings.TrimSpace(c.Admin.Do("invite", "--user", "ada")))
 	c.killReaders()
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
 }

@@ -1,7 +1,6 @@
 package home
 
 import (
-	"context"
 	"encoding/json"
 	"os"
 	"slices"
@@ -45,17 +44,20 @@ func (h Home) ClientFor(t ticket.Ticket) *rpc.Client {
 	return rpc.NewGroupClient(t.Addresses(), h.Coordinators(t.Coordinator), t.Coordinator, t.Secret, remember)
 }
 
-// RunsCoordinator reports whether the coordinator that has logged this home in is listening.
-func (h Home) RunsCoordinator(ctx context.Context) bool {
-	own, err := h.Ticket()
-	if err != nil || !exists(h.Identity()) {
-		return false
+// AdministratorsClient is Client for a reader. In a coordinator's home it uses the fleet's key, if a user has logged in there.
+func (h Home) AdministratorsClient() (*rpc.Client, error) {
+	login, err := h.Ticket()
+	if err != nil {
+		return nil, err
 	}
-	if issuer, err := ticket.OpenIssuer(h.Identity()); err != nil || issuer.Identity.Fingerprint != own.Coordinator {
-		return false
+	if login.Role() != api.RoleAdmin && exists(h.Identity()) {
+		issuer, err := ticket.OpenIssuer(h.Identity())
+		if err != nil {
+			return nil, err
+		}
+		if issuer.Identity.Fingerprint == login.Coordinator {
+			login.Secret = issuer.Issue(login.Address, ticket.Claim{User: api.User{Name: "lull.reader", Role: api.RoleAdmin}}).Secret
+		}
 	}
-	client := rpc.NewClient(own.Address, own.Coordinator, own.Secret)
-	defer client.Close()
-	_, err = api.WhoAmI.Call(ctx, client, api.None{})
-	return err == nil || rpc.CodeOf(err) == rpc.Misdirected
+	return h.ClientFor(login), nil
 }

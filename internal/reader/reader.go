@@ -57,7 +57,7 @@ type reader struct {
 // Run serves until ctx ends, or the coordinator refuses the reader.
 func Run(ctx context.Context, config Config) error {
 	proc.Yield(niceness)
-	coordinator, err := config.Home.Client()
+	coordinator, err := config.Home.AdministratorsClient()
 	if err != nil {
 		return err
 	}

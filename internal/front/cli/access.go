@@ -78,9 +78,6 @@ func loginCommand() *cobra.Command {
 		if user.Role == api.RoleHost {
 			return user, errors.New("that is a host's ticket, for `lull agent --join`; ask for one made by `lull invite --user NAME`")
 		}
-		if own, _ := h.Ticket(); own.Role() == api.RoleAdmin && (user.Role != api.RoleAdmin || own.Coordinator != t.Coordinator) && h.RunsCoordinator(in.ctx) {
-			return user, fmt.Errorf("not logged in: a coordinator runs in %s, and its readers need the administrator's login there; set %s to another folder", h, home.Variable)
-		}
 		if all := coordinators.Load(); all != nil {
 			h.RememberCoordinators(t.Coordinator, *all)
 		}
