@@ -98,10 +98,14 @@ func TestAPauseEndsBeforeKubeletKillsADeletedPod(t *testing.T) {
 	if needs, _ := timeToStop(pod); needs != 35*time.Second {
 		t.Errorf("a pod with 30 s of grace gets %v at most", needs)
 	}
-	if early := findEndangered(status, pods, began.Add(time.Hour-time.Second)); early != nil {
+	left := func(d time.Duration) func(*core.Pod) time.Duration { return func(*core.Pod) time.Duration { return d } }
+	if findEndangered(status, pods, began.Add(time.Hour), left(time.Second)) != nil {
+		t.Error("a pod that has had most of its grace period ends a pause")
+	}
+	if early := findEndangered(status, pods, began.Add(time.Hour-time.Second), left(35*time.Second)); early != nil {
 		t.Errorf("%s ends a pause that is not over the longest", early.Name)
 	}
-	if findEndangered(status, pods, began.Add(time.Hour)) != pod {
+	if findEndangered(status, pods, began.Add(time.Hour), left(35*time.Second)) != pod {
 		t.Error("the pause goes on, though the pod needs all the time that is left")
 	}
 }

@@ -23,20 +23,32 @@ func (c *controller) boundDeletions(ctx context.Context) error {
 	deleted := slices.DeleteFunc(list[core.Pod](c.cache.pods), func(pod *core.Pod) bool {
 		return pod.DeletionGracePeriodSeconds == nil || *pod.DeletionGracePeriodSeconds == 0 || pod.Annotations[kube.GraceAnnotation] == ""
 	})
-	return askEach(deleted, func(pod *core.Pod) (err error) {
-		needs, isLengthened := timeToStop(pod)
-		own, _ := strconv.ParseInt(pod.Annotations[kube.GraceAnnotation], 10, 64)
-		if !isLengthened && *pod.DeletionGracePeriodSeconds > own { // a shorter one may be a second deletion's, which kubelet ignores
-			needs = kube.KubeletCounts
-		}
-		for _, container := range statusesOf(pod) {
-			id := idOf(container)
-			if container.State.Running != nil && id != "" && err == nil {
-				_, err = askNode(ctx, http.MethodPost, pod.Status.HostIP, "/end/"+url.PathEscape(id)+"/"+needs.String(), c.Enroller.Key.Warrant(id, needs))
-			}
-		}
+	return askEach(deleted, func(pod *core.Pod) error {
+		_, err := c.bound(ctx, pod)
 		return err
 	})
+}
+
+// bound does that for one pod, and returns the fleet time that its node still gives it.
+func (c *controller) bound(ctx context.Context, pod *core.Pod) (longest time.Duration, _ error) {
+	needs, isLengthened := timeToStop(pod)
+	own, _ := strconv.ParseInt(pod.Annotations[kube.GraceAnnotation], 10, 64)
+	if !isLengthened && *pod.DeletionGracePeriodSeconds > own { // a shorter one may be a second deletion's, which kubelet ignores
+		needs = kube.KubeletCounts
+	}
+	for _, container := range statusesOf(pod) {
+		id := idOf(container)
+		if container.State.Running == nil || id == "" {
+			continue
+		}
+		answer, err := askNode(ctx, http.MethodPost, pod.Status.HostIP, "/end/"+url.PathEscape(id)+"/"+needs.String(), c.Enroller.Key.Warrant(id, needs))
+		if err != nil {
+			return needs, err
+		}
+		left, _ := time.ParseDuration(answer) // there is none for a container that has ended
+		longest = max(longest, left)
+	}
+	return longest, nil
 }
 
 // timeToStop returns the most fleet time that a pod may take to stop, if it is being deleted with the lengthened grace period.
@@ -53,7 +65,10 @@ func (c *controller) spareDeletedPods(ctx context.Context) (err error) {
 	if status == nil || status.State != api.Paused {
 		return nil
 	}
-	pod := findEndangered(status, list[core.Pod](c.cache.pods), time.Now())
+	pod := findEndangered(status, list[core.Pod](c.cache.pods), time.Now(), func(pod *core.Pod) time.Duration {
+		left, _ := c.bound(ctx, pod) // with no answer, it may need its whole period
+		return left
+	})
 	if pod == nil {
 		return nil
 	}
@@ -72,7 +87,7 @@ func (c *controller) spareDeletedPods(ctx context.Context) (err error) {
 }
 
 // findEndangered returns a deleted pod with a member, which needs nearly all the real time that kubelet still gives it.
-func findEndangered(status *api.Status, pods []*core.Pod, now time.Time) *core.Pod {
+func findEndangered(status *api.Status, pods []*core.Pod, now time.Time, timeLeft func(*core.Pod) time.Duration) *core.Pod {
 	members := membersOf(status)
 	for _, pod := range pods {
 		needs, isLengthened := timeToStop(pod)
@@ -80,7 +95,7 @@ func findEndangered(status *api.Status, pods []*core.Pod, now time.Time) *core.P
 			continue
 		}
 		isMember := func(c core.Container) bool { return members.has(pod, c.Name) }
-		if slices.ContainsFunc(slices.Concat(pod.Spec.InitContainers, pod.Spec.Containers), isMember) {
+		if slices.ContainsFunc(slices.Concat(pod.Spec.InitContainers, pod.Spec.Containers), isMember) && pod.DeletionTimestamp.Sub(now) <= timeLeft(pod)+kube.RescueTime {
 			return pod
 		}
 	}

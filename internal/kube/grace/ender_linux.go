@@ -3,6 +3,7 @@ package grace
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -83,6 +84,7 @@ func (e *Ender) readNotes() error {
 }
 
 // ServeHTTP takes the controller's word for a deleted pod's container, which may have no hook, or may have failed to run it.
+// It answers with the time that the container has left.
 func (e *Ender) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	id := r.PathValue("container")
 	after, err := time.ParseDuration(r.PathValue("after"))
@@ -97,7 +99,7 @@ func (e *Ender) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 	} else if first, found := firsts[true]; found {
-		e.endAfter(first, after)
+		fmt.Fprint(w, e.endAfter(first, after))
 	}
 }
 
@@ -123,12 +125,13 @@ func (e *Ender) now() reading {
 }
 
 // endAfter keeps the earliest end, or kube.KubeletCounts, so it can be told the same again and again.
-func (e *Ender) endAfter(first proc.ID, left time.Duration) {
+func (e *Ender) endAfter(first proc.ID, left time.Duration) time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if count := e.left[first]; count == nil || left < count.left {
 		e.left[first] = &countdown{left: left, at: e.now(), spared: left == kube.KubeletCounts}
 	}
+	return e.left[first].left
 }
 
 func (e *Ender) endOverdue() {

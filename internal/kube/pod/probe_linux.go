@@ -9,7 +9,7 @@ import (
 	"lull.example/lull/internal/kube/grace"
 )
 
-// failureNote has how many times running a probe has failed, and the fleet time at which its last try began.
+// failureNote has how many times running a probe has failed, the fleet time at which its last try began, and when kubelet asked for that.
 func failureNote(container, kind string) string { return container + "." + kind }
 
 // graceNote has the grace period of the probe for whose failure kubelet now stops a container.
@@ -63,8 +63,11 @@ func runProbe(ctx context.Context, now fleetClock, notes grace.Notes, args []str
 	note := failureNote(*container, *kind)
 	var failures int
 	var began time.Duration
-	if notes.Read(note, &failures, &began) {
-		now.sleep(ctx, min(*period, began+*period-now())-pollPeriod) // a sleep overruns by up to pollPeriod, which must not add up
+	var lastAsked int64
+	asked := time.Now().UnixNano()
+	if notes.Read(note, &failures, &began, &lastAsked) {
+		gap := min(*period, time.Duration(asked-lastAsked))  // kubelet tries a pod that is not ready more often
+		now.sleep(ctx, min(gap, began+gap-now())-pollPeriod) // a sleep overruns by up to pollPeriod, which must not add up
 	}
 	began = now()
 	verdict := now.probe(ctx, *timeout, act)
@@ -79,5 +82,5 @@ func runProbe(ctx context.Context, now fleetClock, notes grace.Notes, args []str
 	if *threshold > 0 && failures >= *threshold {
 		err = notes.Write(graceNote(*container), int64(*ownGrace))
 	}
-	return errors.Join(verdict, err, notes.Write(note, failures, int64(began)))
+	return errors.Join(verdict, err, notes.Write(note, failures, int64(began), asked))
 }

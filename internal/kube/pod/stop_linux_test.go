@@ -85,6 +85,19 @@ func TestFailuresAreAPeriodOfFleetTimeApart(t *testing.T) {
 	}
 }
 
+func TestAProbeThatKubeletRunsEarlyDoesNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		notes, began, now := grace.Notes(t.TempDir()), time.Now(), pausedClock(0, 0)
+		for range 3 {
+			_ = runProbe(t.Context(), now, notes, strings.Fields("-container=web -kind=readiness -timeout=1s -period=40s check"), failing)
+			time.Sleep(time.Second)
+		}
+		if took := time.Since(began).Round(time.Second); took != 3*time.Second {
+			t.Errorf("with no pause, three tries took %v", took)
+		}
+	})
+}
+
 func TestAnInitialDelayCountsFleetTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		notes, began, now := grace.Notes(t.TempDir()), time.Now(), pausedClock(time.Second, time.Minute+time.Second)

@@ -74,12 +74,14 @@ func (e Enroller) Enrol(namespace string, pod *core.Pod) error {
 
 	at := slices.IndexFunc(spec.InitContainers, func(c core.Container) bool { return c.Name == kube.GateContainer })
 	gate := e.gate(pod)
-	if at < 0 {
-		const evictable = "cluster-autoscaler.kubernetes.io/safe-to-evict-local-volumes" // or a volume would pin the pod's node
-		for _, volume := range []string{helperVolume, notesVolume} {
+	const evictable = "cluster-autoscaler.kubernetes.io/safe-to-evict-local-volumes" // or a volume would pin the pod's node
+	for _, volume := range []string{helperVolume, notesVolume} {
+		if !slices.ContainsFunc(spec.Volumes, func(v core.Volume) bool { return v.Name == volume }) {
 			spec.Volumes = append(spec.Volumes, core.Volume{Name: volume, VolumeSource: core.VolumeSource{EmptyDir: &core.EmptyDirVolumeSource{}}})
 			pod.Annotations[evictable] = strings.TrimPrefix(pod.Annotations[evictable]+","+volume, ",")
 		}
+	}
+	if at < 0 {
 		e.lengthenGrace(pod)
 	} else { // another webhook may have put its container in front
 		gate = spec.InitContainers[at]
