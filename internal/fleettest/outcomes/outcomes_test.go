@@ -21,7 +21,7 @@ func TestSkipsAndFixedBugsAreFound(t *testing.T) {
 	output := must.Get(exec.Command("go", "test", "-json", "-count", "1", "./"+sample).Output())
 	must.Succeed(t, os.WriteFile(events, output, 0o600))
 
-	problems := must.Get(judge(report, []string{events}, true))
+	problems := must.Get(judge(report, []string{events}, true, false))
 	if len(problems) != 2 || !strings.Contains(problems[0], "TestSkips/part") || !strings.Contains(problems[1], "OPEN: mended did not show") {
 		t.Fatalf("the problems are %q", problems)
 	}
@@ -42,7 +42,10 @@ func TestAPatternThatMatchesNoTestIsFound(t *testing.T) {
 	events := filepath.Join(t.TempDir(), "events")
 	output := must.Get(exec.Command("go", "test", "-json", "-run", "TestThatWasRenamed", "./"+sample).Output())
 	must.Succeed(t, os.WriteFile(events, output, 0o600))
-	if problems := must.Get(judge(os.DevNull, []string{events}, true)); len(problems) != 1 || !strings.Contains(problems[0], sample) {
+	if problems := must.Get(judge(os.DevNull, []string{events}, true, false)); len(problems) > 0 {
+		t.Errorf("a package that has only benchmarks would give %q", problems)
+	}
+	if problems := must.Get(judge(os.DevNull, []string{events}, true, true)); len(problems) != 1 || !strings.Contains(problems[0], sample) {
 		t.Errorf("the problems are %q", problems)
 	}
 }
