@@ -175,7 +175,7 @@ type Ruling struct {
 }
 
 // RationNote is the note of such a hit.
-const RationNote = "its owner's snapshots had used up their share of the fleet's time"
+const RationNote = "snapshots with a pause had used up their share of the fleet's time"
 
 // UnclaimRequest names threads that the host has given up. Their announcements may have come, or may come yet.
 type UnclaimRequest struct {

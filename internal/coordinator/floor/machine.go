@@ -58,6 +58,7 @@ type Machine struct {
 	lastRun     uint64               // the last stop after which some process may have run
 	continued   map[string]uint64    // the stop at which each user last ended their own hold
 	repaid      map[string]time.Time // when each user's rationed pauses will be back within their share
+	repaidByAll time.Time            // likewise, for all users together
 
 	// These last for one Step.
 	now     time.Time

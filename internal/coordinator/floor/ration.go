@@ -5,12 +5,14 @@ import (
 	"time"
 )
 
-// A user who may not hold the fleet can still take snapshots that pause it. Together those get a share of real time.
+// A user who may not hold the fleet can still take snapshots that pause it. Those of all such users get one share of real time.
 const (
 	// rationPeriods is the inverse of that share.
 	rationPeriods = 10
 	// rationBurst is how much a user may take at once, before the share applies.
 	rationBurst = time.Second
+	// sharedBurst is how much all of them may. It is larger, so that one user's burst leaves room for a colleague.
+	sharedBurst = 2 * rationBurst
 	// resumeCost is about what the fleet loses after each pause, while its clock regains its speed.
 	resumeCost = 100 * time.Millisecond
 )
@@ -30,16 +32,23 @@ func (m *Machine) chargeRations(now time.Time) {
 	}
 }
 
+// chargeRation splits the share equally between the users who have yet to repay.
 func (m *Machine) chargeRation(user string, lost time.Duration) {
-	m.repaid[user] = later(m.repaid[user], m.now).Add(lost * rationPeriods)
+	m.repaid[user] = later(m.repaid[user], m.now)
+	m.repaid[user] = m.repaid[user].Add(lost * rationPeriods * time.Duration(len(m.repaid)))
+	m.repaidByAll = later(m.repaidByAll, m.now).Add(lost * rationPeriods)
 }
 
 func (m *Machine) isOverRation(user string) bool { return m.Rest(user) > rationBurst*rationPeriods }
 
-// Rest returns how long a user needs to repay all of their rationed pauses. A host that is refused
+// Rest returns how long a user needs to repay all of their rationed pauses, and everyone's if those are over the share. A host that is refused
 // waits that long, since each refusal costs the fleet a pause too.
 func (m *Machine) Rest(user string) time.Duration {
-	return max(m.repaid[user].Sub(m.now), 0)
+	rest := max(m.repaid[user].Sub(m.now), 0)
+	if shared := m.repaidByAll.Sub(m.now); shared > sharedBurst*rationPeriods {
+		return max(rest, shared)
+	}
+	return rest
 }
 
 // Rest is the machine's.
