@@ -6,14 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"slices"
-	"strings"
 	"sync"
 	"weak"
 
-	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/trap/cond"
 )
 
@@ -136,21 +133,21 @@ func (p *Local) openMapped(path string, bias uint64) (*os.File, error) {
 	if _, err := p.ReadAt(loaded, int64(bias)); err != nil || !bytes.Contains(loaded, []byte("\x04\x00\x00\x00Go\x00\x00")) {
 		return nil, ErrNotGo // it has no note of a Go build id
 	}
-	mappings, _ := os.ReadDir(proc.Path(p.pid, "map_files"))
-	places := []string{proc.Path(p.pid, "root") + path}
-	if i := slices.IndexFunc(mappings, func(m os.DirEntry) bool { return strings.HasPrefix(m.Name(), fmt.Sprintf("%x-", bias)) }); i >= 0 {
-		places = append(places, proc.Path(p.pid, "map_files/"+mappings[i].Name())) // which needs more rights
-	}
-	for _, place := range places {
-		if stat, err := os.Stat(place); err != nil || !stat.Mode().IsRegular() {
-			continue
-		}
-		if file, err := os.Open(place); err == nil {
-			if _, err := io.ReadFull(io.NewSectionReader(file, 0, int64(len(stored))), stored); err == nil && bytes.Equal(loaded, stored) {
-				return file, nil
-			}
+	mapping, _ := tracee.MappingAt(p.pid, bias) // an empty one has no file
+	file, err := mapping.Open(p.pid)
+	if err != nil { // a copy may have taken its place, but that path is only the process's word
+		var found hostFile
+		s := surroundingsOf(p.pid)
+		if file, found = s.open(place{s.root, path}); file != nil && !found.userMayRead {
 			file.Close()
+			return nil, errors.New("the service's user may not read its file")
 		}
+	}
+	if file != nil {
+		if _, err := file.ReadAt(stored, 0); err == nil && bytes.Equal(loaded, stored) {
+			return file, nil
+		}
+		file.Close()
 	}
 	return nil, errors.New("its file has been replaced or removed")
 }

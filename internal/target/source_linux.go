@@ -17,37 +17,48 @@ func userOf(pid int) *proc.User {
 }
 
 // read reads a file with the agent's rights, and finds out whether the process's user could have.
-// It walks the file's real path and follows no link, so the file that it checks is the one that it reads.
 func (s Surroundings) read(at place) (found hostFile, ok bool) {
+	file, found := s.open(at)
+	if file == nil {
+		return found, false
+	}
+	defer file.Close()
+	stat, err := file.Stat()
+	if err != nil || stat.Size() > MaxSource {
+		return found, false
+	}
+	text, err := io.ReadAll(io.LimitReader(file, stat.Size())) // some files in /proc never end
+	found.text = string(text)
+	return found, err == nil
+}
+
+// open returns a regular file, or nil, and all about it but its text.
+// It walks the file's real path and follows no link, so the file that it checks is the one that it opens.
+func (s Surroundings) open(at place) (file *os.File, found hostFile) {
 	fd, err := unix.Open(at.root, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return found, false
+		return nil, found
 	}
 	defer func() { _ = unix.Close(fd) }()
-	if found.realPath, ok = resolve(fd, at.path); !ok {
-		return found, false
+	realPath, ok := resolve(fd, at.path)
+	if !ok {
+		return nil, found
 	}
 	mayEnter := true
-	for name := range strings.SplitSeq(strings.TrimPrefix(found.realPath, "/"), "/") {
+	for name := range strings.SplitSeq(strings.TrimPrefix(realPath, "/"), "/") {
 		mayEnter = mayEnter && s.user.May(fd, unix.X_OK)
 		next, err := unix.Openat(fd, name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 		if err != nil {
-			return found, false
+			return nil, found
 		}
 		_, fd = unix.Close(fd), next
 	}
 	var stat unix.Stat_t
-	if unix.Fstat(fd, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG || stat.Size > MaxSource {
-		return found, false
+	if unix.Fstat(fd, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		return nil, found
 	}
-	file, err := os.Open(pathOf(fd))
-	if err != nil {
-		return found, false
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, stat.Size)) // some files in /proc never end
-	found.text, found.userMayRead = string(text), mayEnter && s.user.May(fd, unix.R_OK)
-	return found, err == nil
+	file, _ = os.Open(pathOf(fd))
+	return file, hostFile{realPath: realPath, userMayRead: mayEnter && s.user.May(fd, unix.R_OK)}
 }
 
 // resolve follows a path's links as a process with that root would, and returns where they lead under that root.

@@ -14,7 +14,6 @@ import (
 )
 
 // permit refuses a port that the service could not open itself, since the agent may have more rights.
-// A service may give up its rights after it has started, so a file tells the next agent which service was permitted.
 func permit(service proc.ID, spec Spec) error {
 	_, digits, _ := net.SplitHostPort(spec.Listen) // Parse has checked it
 	port, _ := strconv.Atoi(digits)
@@ -22,14 +21,24 @@ func permit(service proc.ID, spec Spec) error {
 	if port >= first {
 		return nil
 	}
-	file, holder := spec.Memo+".permit", fmt.Sprint(service.Pid, service.Start)
-	if permitted, _ := os.ReadFile(file); string(permitted) == holder {
+	file := spec.Memo + ".permit"
+	if isVouchedFor(service, file) {
 		return nil
 	}
 	if !mayBindAnyPort(service.Pid) {
 		return fmt.Errorf("cannot answer probes: the service's user may not open port %d; choose one from %d up for --probe", port, first)
 	}
-	return statefile.Write(file, []byte(holder))
+	return vouchFor(service, file)
+}
+
+// vouchFor tells the next agent that a service had some right, since it may give that up after it has started.
+func vouchFor(service proc.ID, file string) error {
+	return statefile.Write(file, fmt.Append(nil, service.Pid, service.Start))
+}
+
+func isVouchedFor(service proc.ID, file string) bool {
+	holder, _ := os.ReadFile(file)
+	return string(holder) == fmt.Sprint(service.Pid, service.Start)
 }
 
 func firstUnprivilegedPort() int {

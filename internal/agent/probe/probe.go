@@ -19,6 +19,8 @@ type Spec struct {
 	Target *url.URL // its scheme is http or tcp
 	// Memo, if set, is a file in which the last answer waits for the next agent.
 	Memo string
+
+	dialer net.Dialer // for the target
 }
 
 // Parse reads LISTEN=TARGET. LISTEN is host:port, or a port on loopback. TARGET

@@ -135,14 +135,12 @@ func (p *prober) unlessPaused(ctx context.Context, ask func(context.Context) err
 	}
 }
 
-// direct ignores proxy settings and, like any prober, connects afresh.
-var direct = &http.Transport{DisableKeepAlives: true}
-
 // ServeHTTP passes on only the status of the one target, whatever was asked, so
 // the probe's port opens no other way into the service.
 func (p *prober) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	err := p.unlessPaused(r.Context(), func(ctx context.Context) error {
 		request := &http.Request{Method: http.MethodGet, URL: p.Target, Header: http.Header{"User-Agent": {r.UserAgent()}}}
+		direct := &http.Transport{DisableKeepAlives: true, DialContext: p.dialer.DialContext} // with no proxy, and afresh like any prober
 		response, err := direct.RoundTrip(request.WithContext(ctx))
 		if err != nil {
 			return err
@@ -170,7 +168,9 @@ func (p *prober) serveTCP(ctx context.Context, l net.Listener) {
 	}
 	for ctx.Err() == nil {
 		err := p.unlessPaused(ctx, func(ctx context.Context) error {
-			conn, err := (&net.Dialer{Timeout: tcpInterval}).DialContext(ctx, "tcp", p.Target.Host)
+			ctx, cancel := context.WithTimeout(ctx, tcpInterval)
+			defer cancel()
+			conn, err := p.dialer.DialContext(ctx, "tcp", p.Target.Host)
 			if err != nil {
 				return err
 			}

@@ -60,6 +60,9 @@ func (s *Set) forEach(service proc.ID, probes []string, serve func(context.Conte
 			err = permit(service, spec)
 		}
 		if err == nil {
+			spec.dialer, err = dialerFor(service, spec)
+		}
+		if err == nil {
 			err = serve(ctx, spec)
 		}
 	}

@@ -42,12 +42,13 @@ func (g *Gate) LoadedGo(t *tracee.Tracee) bool {
 	}
 	mappings, _ := t.Mappings()
 	return slices.ContainsFunc(mappings, func(m tracee.Mapping) bool {
-		file, err := elf.Open(proc.Path(t.Pid(), "root") + m.Path)
+		file, err := m.Open(t.Pid())
 		if err != nil {
 			return false
 		}
 		defer func() { _ = file.Close() }()
-		return file.Section(".go.buildinfo") != nil
+		object, err := elf.NewFile(file)
+		return err == nil && object.Section(".go.buildinfo") != nil
 	})
 }
 

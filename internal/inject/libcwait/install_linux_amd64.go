@@ -16,7 +16,6 @@ import (
 
 	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/base/memo"
-	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/callsite"
 	"lull.example/lull/internal/inject/clock"
 	"lull.example/lull/internal/inject/family"
@@ -161,16 +160,8 @@ func (in *Installer) objectAt(t *tracee.Tracee, addr uint64) (placed, error) {
 	return in.place(start, libraryOpener(t, start))
 }
 
-// libraryOpener looks in the process's root, then in ours: a path in maps is
-// the process's own if it has another mount namespace, but ours after a chroot.
 func libraryOpener(t *tracee.Tracee, m tracee.Mapping) func() (*os.File, error) {
-	return func() (*os.File, error) {
-		file, err := os.Open(proc.Path(t.Pid(), "root") + m.Path)
-		if errors.Is(err, os.ErrNotExist) {
-			return os.Open(m.Path)
-		}
-		return file, err
-	}
+	return func() (*os.File, error) { return m.Open(t.Pid()) }
 }
 
 // place reads the object whose first mapping is m.

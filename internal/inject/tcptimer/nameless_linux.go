@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
-	"runtime"
 	"syscall"
 	"unsafe"
 
@@ -132,38 +131,9 @@ func dumpSockets(request diagRequest, visit func(reply diagReply, attributes []b
 // inNetworkOf runs do on a thread that is in a process's network namespace.
 func inNetworkOf(id proc.ID, do func() error) error {
 	done := make(chan error)
-	go func() { done <- enterNetwork(id.Pid, do) }()
+	go func() { done <- proc.EnterNetwork(id.Pid, do) }()
 	if err := <-done; err != nil && id.Alive() {
 		return fmt.Errorf("reach the connections that process %d has yet to accept, which takes root: %w", id.Pid, err)
 	}
 	return nil
-}
-
-func enterNetwork(pid int, do func() error) error {
-	const ownNetwork = "/proc/thread-self/ns/net"
-	theirs, err := os.Readlink(proc.Path(pid, "ns/net"))
-	if own, _ := os.Readlink(ownNetwork); err != nil {
-		return err
-	} else if theirs == own {
-		return do()
-	}
-	enter := func(network *os.File) error { return unix.Setns(int(network.Fd()), unix.CLONE_NEWNET) }
-	home, err := os.Open(ownNetwork)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = home.Close() }()
-	away, err := os.Open(proc.Path(pid, "ns/net"))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = away.Close() }()
-	runtime.LockOSThread()
-	if err = enter(away); err == nil {
-		if err = do(); enter(home) != nil {
-			return err // the thread ends with the goroutine
-		}
-	}
-	runtime.UnlockOSThread()
-	return err
 }

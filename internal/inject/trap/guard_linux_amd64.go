@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -16,7 +15,6 @@ import (
 	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/base/memo"
-	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/x86"
 )
@@ -178,20 +176,12 @@ func (p *Process) isLibraryCode(m tracee.Mapping) bool {
 	return strings.Contains(m.Perms, "x") && (m.End <= p.header.text || m.Start >= p.header.text+p.header.textBytes)
 }
 
-func (p *Process) openLibrary(m tracee.Mapping) (*os.File, error) {
-	file, err := os.Open(proc.Path(p.pid, "root") + m.Path)
-	if errors.Is(err, os.ErrNotExist) { // after a chroot, the path is ours
-		return os.Open(m.Path)
-	}
-	return file, err
-}
-
 func (p *Process) guardLibrary(t *tracee.Tracee, m tracee.Mapping) error {
 	isLibc := libraryName().MatchString(path.Base(m.Path))
 	if !isLibc && otherLibcName().MatchString(path.Base(m.Path)) {
 		return nil
 	}
-	file, err := p.openLibrary(m)
+	file, err := m.Open(p.pid)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func (p *Process) UnguardedSince(guarded []string) string {
 		if !path.IsAbs(name) || !p.isLibraryCode(m) || slices.Contains(guarded, name) || otherLibcName().MatchString(path.Base(name)) {
 			continue
 		}
-		file, err := p.openLibrary(m)
+		file, err := m.Open(p.pid)
 		if err != nil { // it is code that the process has made, or its file has gone
 			continue
 		}

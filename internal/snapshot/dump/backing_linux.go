@@ -2,7 +2,6 @@ package dump
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"sync"
 
@@ -66,29 +65,10 @@ func (m mapping) medium(media func() map[string]medium) medium {
 	}
 }
 
-// openFile opens a mapping's file. One with no name needs CAP_SYS_ADMIN or CAP_CHECKPOINT_RESTORE.
-func (m mapping) openFile(pid int) *os.File {
-	for _, path := range []string{proc.Path(pid, fmt.Sprintf("map_files/%x-%x", m.Addr, m.End())), proc.Path(pid, "root") + m.name} {
-		place, err := os.OpenFile(path, unix.O_PATH, 0) // so that no device or pipe is opened
-		if err != nil {
-			continue
-		}
-		defer place.Close()
-		var stat unix.Stat_t
-		if unix.Fstat(int(place.Fd()), &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG || stat.Ino != m.file.inode {
-			continue
-		}
-		if file, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", place.Fd()), os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
-			return file
-		}
-	}
-	return nil
-}
-
 // stored returns the pages of a mapping for which its file has data, as far as that can be told.
 func (m mapping) stored(pid int, limit *budget.Budget) (pages []image.Range) {
-	file := m.openFile(pid)
-	if file == nil {
+	file, err := proc.MappedFile{Start: m.Addr, End: m.End(), Device: m.file.device, Inode: fmt.Sprint(m.file.inode), Path: m.name}.Open(pid)
+	if err != nil {
 		return nil
 	}
 	defer file.Close()
