@@ -25,11 +25,23 @@ type trapBrake struct {
 
 // A hotMember is a hotline.Process.
 type hotMember struct {
-	*host
+	*hitService
 	member *members.Member
 }
 
 func (a hotMember) Passes() int64 { return a.member.Traps.Passes() }
+
+func (a hotMember) Breakpoints() map[int]hotline.Breakpoint {
+	intents, armed := a.orders.Get().Intents.ByID, map[int]hotline.Breakpoint{}
+	for id, passes := range a.member.Traps.PassesByBreakpoint() {
+		if intent, stands := intents[int(id)]; stands || id > members.EntryTrap {
+			armed[int(id)] = hotline.Breakpoint{Passes: passes, IsRationed: intent.Rationed}
+		}
+	}
+	return armed
+}
+
+func (a hotMember) Suspend(id int) { a.arming.SuspendForBurst(id) }
 
 func (a hotMember) Hold() (release func()) {
 	lease, err := a.pauses.Lease(pause.NoProcess, time.Now())
@@ -59,7 +71,7 @@ func (a hotMember) brake(isNeeded bool) {
 
 func (a hotMember) payers() (payers []hostapi.Payer) {
 	for id, intent := range a.orders.Get().Intents.ByID {
-		if site, _ := a.member.Site(id); site.Plan != nil {
+		if site, _ := a.member.Site(id); site.Plan != nil && !intent.Rationed {
 			payers = append(payers, hostapi.Payer{User: intent.Owner, Breakpoint: id, Weight: 1})
 		}
 	}

@@ -31,7 +31,8 @@ type BreakpointSpec struct {
 	// Turn it on to compare processes' states. The coordinator sets it for a group whose members cannot be copied as they run.
 	// See journal/snapshot-forks.md.
 	Pause bool `json:"pause,omitempty"`
-	// Rationed gives those pauses only a share of the fleet's time. The coordinator sets it for a user who may not hold the fleet.
+	// Rationed gives those pauses only a share of the fleet's time, and a burst of its traps none.
+	// The coordinator sets it for a user who may not hold the fleet.
 	Rationed bool `json:"rationed,omitempty"`
 	// Record adds so many steps to the snapshot, which go into calls with Into.
 	Record int  `json:"record,omitempty"`

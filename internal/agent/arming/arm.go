@@ -144,7 +144,7 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 		case unguarded() != "" && !intent.Force:
 			s.Problem = unguarded() + unguardedNote
 		case a.suspensions.of(id, intent).suspended:
-			s.Problem = suspendedNote
+			s.Problem = a.suspensions.of(id, intent).warning
 		default:
 			s.Plan = plan
 		}
@@ -160,7 +160,7 @@ func (a *Armer) isSettled(id int, intent hostapi.Intent, s members.Site) bool {
 	if a.suspensions.of(id, intent).suspended {
 		return same && !s.Unsettled && s.Plan == nil
 	}
-	return same && !s.Unsettled && s.Problem != suspendedNote
+	return same && !s.Unsettled && s.Problem != suspendedNote && s.Problem != burstNote
 }
 
 // replanPause is the time between attempts at a plan that could not be made.

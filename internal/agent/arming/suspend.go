@@ -18,7 +18,10 @@ const testsPerSecond, pausesPerSecond, testBurst = 100, 5, 200
 var suspendedNote = fmt.Sprintf("suspended: its condition needs a reader, which can test %d passes a second on a host, or %d for a stop; "+
 	"give its condition a first term that the process can test, or set it again with --mine", testsPerSecond, pausesPerSecond)
 
-// suspensions follows the breakpoints whose conditions need a reader. No pass goes untested in silence:
+const burstNote = "suspended: a process passes its line over 100,000 times a second, and only holding the fleet would hide that delay; " +
+	"set it outside the loop, or with the role debug"
+
+// suspensions follows the breakpoints whose passes cost too much, as when their conditions need a reader. No pass goes untested in silence:
 // its owner is told why, and a breakpoint that is passed too often is disarmed.
 type suspensions struct {
 	mu   sync.Mutex
@@ -39,6 +42,35 @@ func (a *Armer) MayTest(id int, revision int64, pauses bool, ago time.Duration) 
 	s := &a.suspensions
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	b := s.standingOf(id, revision)
+	then := time.Now().Add(-ago)
+	if b.revision > revision || b.tests.AllowN(then, 1) && (!pauses || b.pauses.AllowN(then, 1)) {
+		return true
+	}
+	a.suspend(b, suspendedNote)
+	return false
+}
+
+// SuspendForBurst disarms a breakpoint on this host until it is changed, since its traps take too much of a process's time.
+func (a *Armer) SuspendForBurst(id int) {
+	intent, stands := a.config.Orders.Get().Intents.ByID[id]
+	if !stands {
+		return
+	}
+	a.suspensions.mu.Lock()
+	defer a.suspensions.mu.Unlock()
+	a.suspend(a.suspensions.standingOf(id, intent.Revision), burstNote)
+}
+
+// suspend needs the suspensions' lock, as standingOf does.
+func (a *Armer) suspend(b *standing, why string) {
+	if !b.suspended {
+		b.suspended, b.warning = true, why
+		go a.ArmAll()
+	}
+}
+
+func (s *suspensions) standingOf(id int, revision int64) *standing {
 	if s.byID == nil {
 		s.byID = map[int]*standing{}
 	}
@@ -47,15 +79,7 @@ func (a *Armer) MayTest(id int, revision int64, pauses bool, ago time.Duration) 
 		b = &standing{revision: revision, tests: rate.NewLimiter(testsPerSecond, testBurst), pauses: rate.NewLimiter(pausesPerSecond, testBurst)}
 		s.byID[id] = b
 	}
-	then := time.Now().Add(-ago)
-	if b.revision > revision || b.tests.AllowN(then, 1) && (!pauses || b.pauses.AllowN(then, 1)) {
-		return true
-	}
-	if !b.suspended {
-		b.suspended, b.warning = true, suspendedNote
-		go a.ArmAll()
-	}
-	return false
+	return b
 }
 
 func (s *suspensions) of(id int, intent hostapi.Intent) (b standing) {

@@ -29,6 +29,10 @@ type Process interface {
 	Passes() int64
 	// Hold stops the fleet's clock until release is called. It returns nil if that cannot be done now.
 	Hold() (release func())
+	// Breakpoints returns those that are armed, by their ids.
+	Breakpoints() map[int]Breakpoint
+	// Suspend takes a breakpoint out of the host's processes, and tells its owner.
+	Suspend(id int)
 }
 
 // An Eraser follows one process. Its zero value is ready for use.
@@ -45,16 +49,17 @@ func (e *Eraser) Look(ctx context.Context, p Process, budget *Budget) {
 	if e.isAtWork.Load() || !e.isBursting(p.Passes()) {
 		return
 	}
-	if time.Now().Before(e.restUntil) {
-		e.restUntil = time.Now().Add(restTime)
-		return
-	}
 	e.isAtWork.Store(true)
 	go func() {
 		defer e.isAtWork.Store(false)
-		if !erase(ctx, p, budget) {
-			e.restUntil = time.Now().Add(restTime)
+		if time.Now().Before(e.restUntil) {
+			watch := newWatch(p) // nothing is erased, but rationed breakpoints are still suspended
+			notify.Sleep(ctx, burstTime/4)
+			watch.look()
+		} else if erase(ctx, p, budget) {
+			return
 		}
+		e.restUntil = time.Now().Add(restTime)
 	}()
 }
 
@@ -77,21 +82,24 @@ func erase(ctx context.Context, p Process, budget *Budget) (hasEnded bool) {
 	defer letGo()
 	const busyPasses = int64(burstPasses * lookPeriod / burstTime)
 	began, first := time.Now(), p.Passes()
-	for lastBusy, lastLook, isBusy := began, began, true; time.Since(lastBusy) < burstTime; {
+	watch := newWatch(p)
+	for lastBusy, lastLook, holds := began, began, watch.hasOnlyHolders(); time.Since(lastBusy) < burstTime; {
 		if p.Passes()-first > mostPasses || time.Since(began) > longestBurst || !budget.spend(time.Since(lastLook)) || ctx.Err() != nil {
 			return false
 		}
 		lastLook = time.Now()
-		if !isBusy {
+		if !holds {
 			letGo()
 		} else if release == nil {
 			release = p.Hold()
 		}
 		before := p.Passes()
 		notify.Sleep(ctx, lookPeriod)
-		if isBusy = p.Passes()-before >= busyPasses; isBusy {
+		isBusy := p.Passes()-before >= busyPasses
+		if isBusy {
 			lastBusy = time.Now()
 		}
+		holds = watch.look() >= busyPasses && isBusy
 	}
 	return true
 }

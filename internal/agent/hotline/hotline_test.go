@@ -19,6 +19,12 @@ func (l *looper) Hold() func() {
 	return func() { l.isHeld.Store(false) }
 }
 
+func (l *looper) Breakpoints() map[int]Breakpoint {
+	return map[int]Breakpoint{1: {Passes: uint32(l.Passes())}}
+}
+
+func (l *looper) Suspend(int) { panic("its breakpoint is not rationed") }
+
 func TestOnlyBurstsOfTrapsAreErased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var e Eraser

@@ -51,7 +51,7 @@ func (c *Service) SetBreakpoint(ctx context.Context, spec api.BreakpointSpec) (a
 	if spec.Keeps() {
 		spec.Times = cmp.Or(spec.Times, 1)
 	}
-	spec.Rationed = spec.Snapshot && spec.Record == 0 && (spec.Rationed || !who.Role.Includes(api.RoleDebug))
+	spec.Rationed = spec.Role() == api.RoleSnapshot && (spec.Rationed || !who.Role.Includes(api.RoleDebug))
 	if err := cmp.Or(stacks.TidyTrace(&spec.Trace), CheckSpec(spec), c.checkGroup(spec), checkQuota(c.Orders.Get().Intents.ByID, who.Name, spec)); err != nil {
 		return api.Breakpoint{}, err
 	}

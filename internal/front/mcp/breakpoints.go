@@ -62,12 +62,13 @@ func (a *agent) addBreakpointTools() {
 func (a *agent) setBreakpoint(u use, in breakInput) error {
 	spec := api.BreakpointSpec{Group: in.Group, Location: in.Location, Condition: in.Condition, Times: cmp.Or(in.Times, 1), Mine: in.Mine, Trace: in.Trace}
 	spec.Header, spec.Query, spec.Baggage = api.Pairs(in.Header), api.Pairs(in.Query), api.Pairs(in.Baggage)
+	spec.Rationed = !a.AllowHolds
 	if (in.Kind == "log") != (in.Message != "") {
 		return errors.New("the kind log and a message go together")
 	}
 	switch in.Kind {
 	case "", "snapshot":
-		spec.Snapshot, spec.Rationed = true, !a.AllowHolds
+		spec.Snapshot = true
 	case "capture":
 		spec.Capture = true
 	case "log":

@@ -96,3 +96,20 @@ func (p *Process) Ack(seq uint64) {
 	p.freePages(before, acked)
 	p.header.acked.Store(acked)
 }
+
+// PassesByBreakpoint counts the traps at each armed breakpoint's places, since before it was armed. The counts wrap.
+func (p *Process) PassesByBreakpoint() map[uint32]uint32 {
+	if !p.use() {
+		return nil
+	}
+	defer p.done()
+	p.arming.Lock()
+	defer p.arming.Unlock()
+	passes := map[uint32]uint32{}
+	for id, sites := range p.armed {
+		for _, s := range sites {
+			passes[id] += (*atomic.Uint32)(unsafe.Add(unsafe.Pointer(s), sitePassesAt)).Load()
+		}
+	}
+	return passes
+}

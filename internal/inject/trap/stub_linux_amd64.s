@@ -190,6 +190,7 @@ enter:
 	MOVL $SYS_rt_sigprocmask, AX
 	SYSCALL
 
+	LOCK; INCL const_sitePassesAt(R13)
 	LOCK; INCL site_readers(R13)
 	MOVL site_triggers(R13), R14
 
