@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,26 @@ import (
 
 // pauseDuring pauses a plain Go program once some calls have been blocked for a while, and says which of them ended wrongly.
 func pauseDuring(t *testing.T, while time.Duration, calls ...string) error {
+	return disturb(t, calls, func(r site, _ func() bool) {
+		time.Sleep(while)
+		r.Admin.Do("pause")
+		r.Admin.Do("continue")
+	})
+}
+
+// pauseThroughout is pauseDuring with one pause after another, until the calls have ended by themselves.
+func pauseThroughout(t *testing.T, calls ...string) error {
+	return disturb(t, calls, func(r site, haveEnded func() bool) {
+		rig.Until(t, "the calls end", func() bool {
+			r.Admin.Do("pause")
+			r.Admin.Do("continue")
+			time.Sleep(100 * time.Millisecond) // or the program would hardly run
+			return haveEnded()
+		})
+	})
+}
+
+func disturb(t *testing.T, calls []string, pause func(r site, haveEnded func() bool)) error {
 	r := newSite(t)
 	fifo := filepath.Join(r.Dir, "fifo")
 	rig.Check(t, unix.Mkfifo(fifo, 0o600))
@@ -38,9 +59,9 @@ func pauseDuring(t *testing.T, while time.Duration, calls ...string) error {
 			return strings.HasPrefix(string(text), fmt.Sprint(number, " ")) || printed(call+" ends ") != ""
 		})
 	}
-	time.Sleep(while)
-	r.Admin.Do("pause")
-	r.Admin.Do("continue")
+	pause(r, func() bool {
+		return !slices.ContainsFunc(calls, func(call string) bool { return printed(call+" ends ") == "" })
+	})
 	rig.Check(t, os.WriteFile(fifo, []byte{1}, 0))
 	var wrong []string
 	for _, call := range calls {
@@ -56,7 +77,19 @@ func pauseDuring(t *testing.T, while time.Duration, calls ...string) error {
 }
 
 func TestAPauseCutsNoUnusualTransferShort(t *testing.T) {
-	knownbug.Expect(t, "pause-cuts-transfer-short", pauseDuring(t, 0, "whole-writev", "whole-splice", "whole-recvmsg", "whole-lowat"))
+	rig.Check(t, pauseDuring(t, 0, "whole-writev", "whole-splice", "whole-recvmsg-tcp", "whole-lowat", "recvmmsg", "read-in-time"))
+}
+
+func TestAPauseCutsNoReadOfDescriptorsShort(t *testing.T) {
+	knownbug.Expect(t, "pause-cuts-transfer-short", pauseDuring(t, 0, "whole-recvmsg"))
+}
+
+func TestManyPausesCutNoTransferOfManyBuffers(t *testing.T) {
+	rig.Check(t, pauseThroughout(t, "writev-many", "sendmsg-many"))
+}
+
+func TestASocketTimesOutThoughPausesKeepComing(t *testing.T) {
+	rig.Check(t, pauseThroughout(t, "read-expires", "write-expires"))
 }
 
 // Though a pause cuts these short, their counts are true.

@@ -1,15 +1,19 @@
 # A pause cuts some blocking transfers short
 
-Open.
+Open for two kinds of read.
 
-Known from docs/clock.md. With room for 16 buffers, a `writev` of 64 wrote 219,264 of 4,194,304 bytes. A `splice`, a `recvmsg` with room for ancillary data, and a read that waited for `SO_RCVLOWAT` were short too. With no pause each was whole. The count is true, so only a caller that ignores it loses data.
+Known from docs/clock.md. A `writev` of 64 buffers wrote 219,264 of 4,194,304 bytes. A `splice`, a `recvmsg` with room for ancillary data, and a read that waited for `SO_RCVLOWAT` were short too. With no pause each was whole. The count is true, so only a caller that ignores it loses data.
 
-**Cause.** A stop ends a transfer that has begun. The freezer has the thread do the rest, but has room for only 192 buffers, or fewer on a goroutine's stack that is nearly full, and no rule for the other calls.
+**Cause.** A stop ends a transfer that has begun. The freezer has the thread do the rest. It copied the remaining buffers' addresses to the thread's stack, which had room for at most 192, and it had no rule for the other calls.
 
-**A proof that failed.** The claim was that this is no breach. It is not impossible to mend, since each call could get a rule of its own. But none of these calls promises a whole count. write(2) says that a successful write "may transfer fewer than count bytes",
-recv(2) that a call with `MSG_WAITALL` "may still return less data than requested", and signal(7) that a call on a slow device which is interrupted after some data "will return a success status". splice(2) moves "up to" its length.
-A program that loops on the count therefore loses nothing, and cannot tell a pause from a signal. One that does not loop loses data under `kill -STOP` and `kill -CONT` too.
-But recv(2) lets `MSG_WAITALL` return less only for a caught signal, an error, a disconnection or data of another type, and a pause is none of those to the program. Nor is `kill -STOP` an excuse, since lull promises that no service
-notices a pause, and a service that nobody signals gets whole counts without lull.
+**Fix.** The rest is now two calls: one ends the buffer that was begun, and the next takes the caller's own array. New rules cover `splice` to a socket, `recvmmsg` with a timeout, `recvmsg` on TCP with unused room for ancillary data, and `read` or `recv` under `SO_RCVLOWAT` on a Unix socket.
 
-**Tests.** `TestAPauseCutsNoUnusualTransferShort` in e2e/adopt is an expected failure. `TestAnUnusualTransferCountsWhatItMovedBeforeAPause` compares each count with the bytes that moved. `recvmmsg` with a timeout has no test.
+**Cost.** A service that an earlier release started must be restarted before its transfers of several buffers are finished again.
+
+**Left.**
+- `recvmsg` with room for ancillary data, on a Unix socket or once some has come. As the call ends, the kernel writes the length that it used over the size of the caller's buffer. So the rest could only overrun that buffer, or drop descriptors. The size would have to be noted before every `recvmsg`.
+- Other reads under `SO_RCVLOWAT`. TCP wakes a reader only when a whole mark is queued, so the rest could wait for bytes that never come. Reads into several buffers have no rule.
+
+**A proof that failed.** The claim was that none of these calls promises a whole count. But recv(2) lets `MSG_WAITALL` return less only for a caught signal, an error, a disconnection or data of another type, and a pause is none of those to the program.
+
+**Tests.** `TestAPauseCutsNoUnusualTransferShort`, `TestManyPausesCutNoTransferOfManyBuffers` and `TestAnUnusualTransferCountsWhatItMovedBeforeAPause` in e2e/adopt. `TestAPauseCutsNoReadOfDescriptorsShort` is an expected failure.

@@ -31,6 +31,7 @@ func (p *process) hideInterruption(tid int) {
 		return
 	}
 	switch {
+	case -regs.Rax == uint64(unix.EINTR) && keepSocketTimeout(p.pid, tid, &regs):
 	case -regs.Rax == uint64(unix.EINTR) && (mayRepeat(&regs) || endSlice(tid, &regs)):
 		regs.Rax = restartUnlessHandled
 	case regs.Rax == restartUnlessHandled && regs.Orig_rax == unix.SYS_IO_PGETEVENTS && endSlice(tid, &regs): // or its timeout would start afresh
@@ -79,7 +80,7 @@ func mayRepeat(regs *unix.PtraceRegs) bool {
 		// On a socket with SO_RCVTIMEO or SO_SNDTIMEO. EINTR means that nothing has been transferred.
 		unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_CONNECT,
 		unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_RECVMMSG,
-		unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_SENDFILE:
+		unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_SENDFILE, unix.SYS_SPLICE:
 		return true
 	}
 	return false
