@@ -1,5 +1,7 @@
 # A daemon's timerfd rang in a pause
 
+Open for Go programs, and under a slow clock.
+
 Found by a model tester of the known bugs. A C service armed a watchdog of 4 s, and called `daemon`. It rang after 0.2 s of the service's clock.
 
 **Cause.** The parent's exit left the timer to the kernel, which counts real time.
@@ -9,3 +11,5 @@ Found by a model tester of the known bugs. A C service armed a watchdog of 4 s, 
 **Cost.** Each pause lists those processes' descriptors. If the agent dies in a pause, such a timer may be a second late.
 
 **Test.** `TestAPostponedTimerKeepsItsTimeAndItsTicks` and `TestAnInheritedTimerfdStandsStillInAPause`.
+
+**Left.** A Go program may keep a timerfd on real time on purpose, and the agent cannot tell that one from an inherited one. `TestATimerfdThatAGoProgramInheritsStandsStillInAPause` is an expected failure.

@@ -1,5 +1,7 @@
 # A POSIX timer reported no overruns
 
+Open for `si_overrun`, and for signals that are shared or go to one thread.
+
 Found by a model tester of the known bugs. A C program counted 20 of 200 ticks, with no pause.
 
 **Cause.** The hook fires the kernel's timer once for each expiration, so the kernel counts none.
@@ -9,3 +11,5 @@ Found by a model tester of the known bugs. A C program counted 20 of 200 ticks, 
 **Cost.** One more system call for each expiration.
 
 **Test.** `TestAPOSIXTimerCountsItsOverruns`.
+
+**Left.** The kernel fills in a timer's signal by itself, and each firing clears its count. `TestATimersSignalCountsItsOverruns` is an expected failure.

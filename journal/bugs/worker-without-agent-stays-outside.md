@@ -1,5 +1,7 @@
 # A worker that started with no agent stayed on real time
 
+Open if the standby has died with the agent.
+
 Found by a model tester of the known bugs. It was ahead of its parent by the fleet's lag, and never took a breakpoint.
 
 **Cause.** The exec gave up after 5 s, and went ahead with no stubs.
@@ -9,3 +11,5 @@ Found by a model tester of the known bugs. It was ahead of its parent by the fle
 **Cost.** The same.
 
 **Test.** `TestProgramsThatStartWithNoAgentJoinTheFleet`.
+
+**Left.** With neither, as while an agent's pod is replaced, no process is there to put the stubs in. The exec can only go ahead without them or wait, and the agent may have been removed for good. `TestAProgramThatStartsWithNoAgentAndNoStandbyJoinsTheFleet` is an expected failure.

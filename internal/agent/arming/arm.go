@@ -150,6 +150,9 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 		}
 		a.armOne(m, id, intent, s)
 	}
+	if m.Local != nil && len(m.Libraries) > 0 && unguarded() == "" {
+		a.watchLibraries(m)
+	}
 	return true
 }
 

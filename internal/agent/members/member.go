@@ -55,6 +55,7 @@ type Member struct {
 	Asking, Listing Turns
 
 	arming     sync.Mutex   // held for a whole change of breakpoints, which may wait for plans
+	IsWatched  atomic.Bool  // another look at its libraries is due
 	Replanning atomic.Bool  // another attempt at its plans is due
 	mu         sync.Mutex   // taken after arming
 	sites      map[int]Site // by breakpoint

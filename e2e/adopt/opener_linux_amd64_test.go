@@ -1,0 +1,58 @@
+package adopt
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
+)
+
+const quietLibrary = `
+static void mask(unsigned long *set, unsigned long *old) {
+	long call = 14;
+	register long size __asm__("r10") = 8;
+	__asm__ volatile("syscall" : "+a"(call) : "D"(2), "S"(set), "d"(old), "r"(size) : "rcx", "r11", "memory");
+}
+void quietly(void (*work)(void)) { unsigned long all = -1, old; mask(&all, &old); work(); mask(&old, 0); }`
+
+// openOnceArmed has a service with a breakpoint open a library that blocks signals.
+func openOnceArmed(t *testing.T, then string) site {
+	if _, err := exec.LookPath("gcc"); err != nil {
+		t.Skip(err)
+	}
+	r := newSite(t)
+	proceed, library, opener := filepath.Join(r.Dir, "proceed"), filepath.Join(r.Dir, "libquiet.so"), rig.Program("go", "e2e/adopt/testdata/opener")
+	compile := exec.Command("gcc", "-O2", "-shared", "-fPIC", "-o", library, "-xc", "-")
+	compile.Stdin = strings.NewReader(quietLibrary)
+	rig.Check(t, compile.Run())
+	r.start(nil, "--", "sh", "-c", `"$@"; echo "status $?"`, "sh", opener, proceed, library, then)
+	r.output("ready")
+	r.process(func(p api.Process) bool { return p.Executable == opener })
+	if b := rig.Ask[api.Breakpoint](r.Admin, "break", "api", "main.work", "--log", "here"); b.Armed != 1 {
+		t.Fatalf("the breakpoint is %+v", b)
+	}
+	rig.Check(t, os.WriteFile(proceed, nil, 0o600))
+	return r
+}
+
+func TestAServiceIsDisarmedIfItOpensALibraryThatBlocksSignals(t *testing.T) {
+	r := openOnceArmed(t, "load")
+	rig.Until(t, "the library is named", func() bool {
+		b := rig.Ask[api.BreakpointList](r.Admin, "breakpoints").Breakpoints[0]
+		return b.Armed == 0 && len(b.Unarmed) == 1 && strings.Contains(b.Unarmed[0].Reason, "libquiet.so")
+	})
+}
+
+func TestAServiceSurvivesALibraryThatBlocksSignalsAtOnce(t *testing.T) {
+	var err error
+	if status := openOnceArmed(t, "call").output("status"); status != "0" {
+		err = fmt.Errorf("the service ended with status %s", status)
+	}
+	knownbug.Expect(t, "library-that-blocks-signals-dies", err)
+}
