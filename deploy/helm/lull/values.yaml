@@ -10,7 +10,7 @@ coordinatorOptions: []
 storage:
   # The class of the coordinators' volumes. With none, the cluster's default class is used, or else the nodes' own disks.
   className: ""
-  # Snapshots take up to half, which holds ten minutes of 250 users' work. A small team needs 20Gi.
+  # Snapshots take up to half, which holds about nine minutes of 250 users' work. A small team needs 20Gi.
   size: 64Gi
 
 # Readers besides each coordinator's own.
