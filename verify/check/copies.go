@@ -1,47 +1,66 @@
 package check
 
 import (
-	"fmt"
 	"slices"
 
 	"lull.example/lull/verify/record"
 )
 
-// takesCopyOf matches the failures that may take a copy of some processes along: those of their hosts, and those of the coordinator that leads.
-func (r *run) takesCopyOf(processes []string) func(*record.Fault) bool {
+// mayLoseCopy reports whether a failure was in force that may take a copy of some processes along: one of their hosts, or of the coordinator that leads.
+func (r *run) mayLoseCopy(storing span, processes []string) bool {
+	return slices.ContainsFunc(r.faults, func(e record.Event) bool {
+		return r.cutsOff(processes)(e.Fault) && isInForce(e, storing.from, storing.to)
+	})
+}
+
+// cutsOff matches the failures that come between some processes and the coordinator that leads.
+func (r *run) cutsOff(processes []string) func(*record.Fault) bool {
 	return func(f *record.Fault) bool {
 		return strikesLeader(f) || slices.ContainsFunc(processes, func(process string) bool { return strikesHost(f, r.starts[process].Host) })
 	}
 }
 
-// lostCopies finds the snapshots that say why they are not whole, and that a failure explains. For each, by breakpoint, it returns
-// the time from the pass until the loss was listed. Only a wide run is given that excuse, since the others take few snapshots.
-func (r *run) lostCopies(f *finding) map[int][]span {
-	if !r.wide {
-		return nil
-	}
+// A release is a hit that was let go, with the time from its pass until that was listed, and the processes of its request.
+type release struct {
+	record.Hit
+	span
+	processes []string
+}
+
+func (r *run) releases() (all []release) {
 	set := map[int]record.Time{}
 	for _, e := range r.answered("break") {
-		if c := e.Command; slices.Contains(c.Args, "--snapshot") || slices.Contains(c.Args, "--record") {
-			set[c.Reply.ID] = c.Sent
-		}
+		set[e.Command.Reply.ID] = e.Command.Sent
 	}
-	tickets, lost, seen, others := r.tickets(), map[int][]span{}, map[string]bool{}, map[string]int{}
+	tickets, seen := r.tickets(), map[string]bool{}
 	r.listings(func(at record.Time, hits []record.Hit) {
 		for _, hit := range hits {
-			if !hit.LetGo || hit.Note == "" || set[hit.Breakpoint] == 0 || seen[hit.ID] {
-				continue
-			}
-			seen[hit.ID] = true
-			storing, processes := r.origin(hit, tickets[hit.ID], span{set[hit.Breakpoint], at})
-			if r.struck(storing.from, storing.to, r.takesCopyOf(processes)) {
-				lost[hit.Breakpoint] = append(lost[hit.Breakpoint], storing)
-			} else {
-				others[hit.Note]++
+			if hit.LetGo && !seen[hit.ID] {
+				seen[hit.ID] = true
+				when, processes := r.origin(hit, tickets[hit.ID], span{set[hit.Breakpoint], at})
+				all = append(all, release{hit, when, processes})
 			}
 		}
 	})
-	f.Summary = fmt.Sprintf("%d snapshots were let go; with no failure to explain it: %v", len(seen), others)
+	return all
+}
+
+// wasSetWith reports whether a breakpoint has any of some options.
+func (r *run) wasSetWith(id int, options ...string) bool {
+	return slices.ContainsFunc(r.answered("break"), func(e record.Event) bool {
+		return e.Command.Reply.ID == id && slices.ContainsFunc(options, func(option string) bool { return slices.Contains(e.Command.Args, option) })
+	})
+}
+
+// lostCopies finds the snapshots that say why they are not whole, and that a failure explains. For each, by its hit, it returns
+// the time from the pass until the loss was listed. Only a wide run is given that excuse, since the others take few snapshots.
+func (r *run) lostCopies() map[string]span {
+	lost := map[string]span{}
+	for _, hit := range r.releases() {
+		if r.wide && hit.Note != "" && r.wasSetWith(hit.Breakpoint, "--snapshot", "--record") && r.mayLoseCopy(hit.span, hit.processes) {
+			lost[hit.ID] = hit.span
+		}
+	}
 	return lost
 }
 

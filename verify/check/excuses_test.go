@@ -128,3 +128,54 @@ func TestNeitherAFollowerNorAStepExcusesALostSnapshot(t *testing.T) {
 		"a step":            {step},
 	})
 }
+
+func TestAFaultThatIsOverExcusesNoLostSnapshotOrRefusal(t *testing.T) {
+	lost := record.Hit{ID: "1", Breakpoint: 1, Process: "b", LetGo: true, Note: "no snapshot was kept"}
+	refused := command(21, record.Reply{}, nil, "stack")
+	refused.Command.Exit, refused.Command.About = 1, &lost
+	flawed := []record.Event{
+		storeOn("b"), command(9, record.Reply{ID: 1}, &record.Watch{Group: layout.Store, Modulus: 1, Times: 1}, "break", "--snapshot"),
+		{At: second(10), Listing: &record.Listing{Rest: []record.Hit{lost}}}, refused,
+	}
+	for _, name := range []string{"times", "commands"} {
+		checkExcuses(t, name, flawed,
+			causes{"a cut in force": {faultOn("b", "cut-agent", record.Daemon, 5, 10)}},
+			causes{"a cut that is over": {faultOn("b", "cut-agent", record.Daemon, 5, 8)}, "no fault": nil})
+	}
+}
+
+func TestOnlyAStopGivesWayAndOnlyToAStepOfItsOwnTime(t *testing.T) {
+	set := func(args ...string) record.Event {
+		return command(9, record.Reply{ID: 1}, &record.Watch{Group: layout.Store, Modulus: 1, Times: 1}, append([]string{"break"}, args...)...)
+	}
+	step := func(at float64) record.Event {
+		e := command(at, record.Reply{}, nil, "next")
+		e.Command.About = &record.Hit{ID: "another"}
+		return e
+	}
+	checkExcuses(t, "times",
+		[]record.Event{storeOn("b"), {At: second(12), Listing: &record.Listing{Rest: []record.Hit{{ID: "1", Breakpoint: 1, Process: "b", LetGo: true}}}}},
+		causes{"a stop in a step": {set(), step(11)}},
+		causes{"a later step": {set(), step(30)}, "a record in a step": {set("--record"), step(11)}})
+}
+
+func TestOnlyHarmOnItsWayExcusesAFailedRequest(t *testing.T) {
+	checkExcuses(t, "aborts", []record.Event{{At: second(12), Op: &record.Op{Sent: second(11), Ticket: 1, Error: "refused", Way: []string{"b"}}}},
+		causes{"its gate's death": {faultOn("b", "kill-gate", record.Crash, 10, 12)}},
+		causes{"another gate's death": {faultOn("c", "kill-gate", record.Crash, 10, 12)}})
+}
+
+func TestOnlyAFaultOnTheMailsWayExcusesItsGap(t *testing.T) {
+	pass := func(at float64, group string, trail ...string) []record.Event {
+		start := record.Event{At: second(-2), Process: group, Host: group, Group: group, Start: &record.Start{}}
+		return []record.Event{start, {At: second(at), Process: group, Host: group, Group: group, Pass: &record.Pass{Ticket: 1, Trail: trail}}}
+	}
+	for gap, effect := range map[string]record.Effect{"returned": record.Daemon, "untraced": record.Crash} {
+		stack := command(13, record.Reply{Value: "1", Frames: []record.Frame{{Gap: gap}}}, nil, "stack")
+		stack.Command.About = &record.Hit{ID: "1", Breakpoint: 1, Process: layout.Sorter}
+		set := command(1, record.Reply{ID: 1}, &record.Watch{Group: layout.Sorter, Modulus: 1}, "break")
+		checkExcuses(t, "links", slices.Concat([]record.Event{set, stack}, pass(11, layout.Gate, layout.Gate), pass(12, layout.Sorter, layout.Gate, layout.Sorter)),
+			causes{gap + " after its gate's fault": {faultOn(layout.Gate, "kill", effect, 11, 13)}},
+			causes{gap + " after another host's fault": {faultOn("c", "kill", effect, 11, 13)}})
+	}
+}

@@ -45,11 +45,14 @@ func (r *run) checkLinks(f *finding) {
 		}
 		f.Checked++
 		shown := hops(c.Reply.Frames)
+		wasHarmed := func(process string) bool {
+			return r.struck(sent.from.Add(recovery), e.At, harms(r.starts[process].Host))
+		}
 		switch gap := slices.IndexFunc(shown, isGap); {
 		case gap < 0 || gap >= len(p.trail)-gate:
 			whole[p.group+" "+c.About.Kind]++
 		case shown[gap] != "(untraced)" && shown[gap] != "(returned)": // checkStacks judges the others
-		case !r.struck(sent.from, e.At, failure), shown[gap] == "(untraced)" && !r.struck(sent.from.Add(recovery), e.At, harmsServices):
+		case !r.struck(sent.from, e.At, r.cutsOff(p.trail)), shown[gap] == "(untraced)" && !slices.ContainsFunc(p.trail, wasHarmed):
 			f.violate(p.from, "%s %s shows %v; the mail came by %v", c.About.Kind, c.About.ID, shown, p.trail)
 		}
 	}

@@ -53,7 +53,7 @@ func (r *run) lostLeader(change record.Event, roles []record.Event) bool {
 	})
 }
 
-// checkAborts blames lull for any failed request, unless some services were harmed.
+// checkAborts blames lull for any failed request, unless services on its way were harmed.
 // Retransmissions are told as a hint at the cause, and excuse nothing.
 func (r *run) checkAborts(f *finding) {
 	excused, clocks := 0, r.clocks()
@@ -64,14 +64,14 @@ func (r *run) checkAborts(f *finding) {
 		if f.Checked++; e.Op.Error == "" {
 			continue
 		}
-		if r.struck(e.Op.Sent, e.At, harmsServices) {
+		if slices.ContainsFunc(e.Op.Way, func(host string) bool { return r.struck(e.Op.Sent, e.At, harms(host)) }) {
 			excused++
 		} else {
 			f.violate(e.At, "%s; the hosts retransmitted %d TCP segments around it",
 				e.Op.Error, retransmits(clocks, e.Op.Sent.Add(-slack), e.At.Add(slack)))
 		}
 	}
-	f.Summary = fmt.Sprintf("%d failed while services were harmed; the hosts retransmitted %d TCP segments in all",
+	f.Summary = fmt.Sprintf("%d failed while services on their way were harmed; the hosts retransmitted %d TCP segments in all",
 		excused, retransmits(clocks, r.begin, r.end))
 }
 
@@ -119,7 +119,7 @@ func (r *run) checkContext(f *finding) {
 // checkCommands wants lull to do what it is asked while nothing has failed.
 func (r *run) checkCommands(f *finding) {
 	const timedOut = 3
-	excused, held := 0, 0
+	excused, held, lost := 0, 0, r.lostCopies()
 	var stacks []time.Duration
 	for _, e := range r.commands {
 		c := e.Command
@@ -132,7 +132,7 @@ func (r *run) checkCommands(f *finding) {
 		case c.User == record.Revoked: // checkRevoked wants it refused
 		case r.stepsOnAHold(e):
 			held++
-		case r.struck(c.Sent, e.At, mayRefuse) && c.Exit > 0, r.readsLostSnapshot(e), r.wide && c.Exit > 0 && c.About != nil && c.About.LetGo:
+		case r.struck(c.Sent, e.At, mayRefuse) && c.Exit > 0, r.readsLostSnapshot(e), c.Exit > 0 && c.About != nil && c.About.LetGo && lost[c.About.ID] != span{}:
 			excused++
 		default:
 			f.violate(e.At, "%s's %v failed: %s", c.User, c.Args, c.Error)

@@ -135,7 +135,7 @@ func (r *run) explains(gap record.Frame, hit *record.Hit, p *pass, read record.T
 	case "returned", "not-read":
 		return r.struck(p.from, read, failure)
 	case "not-kept": // a failure may take a caller's copy before it is stored
-		return r.wide && hit.Kind == "snapshot" && r.struck(p.from, read, r.takesCopyOf(p.trail))
+		return r.wide && hit.Kind == "snapshot" && r.mayLoseCopy(span{p.from, read}, p.trail)
 	case "too-late": // a captured request goes on while its callers are read
 		return hit.Kind != "stop" || r.struck(p.from, read, failure)
 	}

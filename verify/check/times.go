@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 
 	"lull.example/lull/verify/record"
@@ -17,15 +18,20 @@ func (r *run) checkTimes(f *finding) {
 			due[id] = append(due[id], p.to)
 		}
 	}
-	lists, lost := r.answered("breakpoints"), r.lostCopies(f)
+	lists, lostHits, lost := r.answered("breakpoints"), r.lostCopies(), map[int][]span{}
+	f.Summary = fmt.Sprintf("%d snapshots were let go in failures", len(lostHits))
+	for _, hit := range r.releases() {
+		if storing, isLost := lostHits[hit.ID]; isLost {
+			lost[hit.Breakpoint] = append(lost[hit.Breakpoint], storing)
+		} else if !r.gaveWay(hit) {
+			f.violate(hit.from, "hit %s of breakpoint %d was let go, with no failure and nothing to give way to: %s", hit.ID, hit.Breakpoint, hit.Note)
+		}
+	}
 	for _, b := range r.breakpoints() {
 		if b.Times == 0 {
 			continue
 		}
 		f.Checked++
-		if letGo[b.id] > len(lost[b.id]) && !r.mayGiveWay(b) {
-			f.violate(b.certain.from, "breakpoint %d has %d hits that were let go, with nothing to give way to", b.id, letGo[b.id])
-		}
 		passes, spent := slices.Sorted(slices.Values(due[b.id])), r.end
 		passes = passes[min(len(passes), letGo[b.id]):] // later passes take those places
 		for _, storing := range lost[b.id] {            // it was not armed meanwhile
@@ -55,17 +61,14 @@ func (r *run) checkTimes(f *finding) {
 	}
 }
 
-// mayGiveWay reports whether a breakpoint's hits may have been let go: it stops the fleet, and a step or a record was under way in its life.
-func (r *run) mayGiveWay(b *breakpoint) bool {
+// gaveWay reports whether a hit would have stopped the fleet while a step or a record was under way.
+func (r *run) gaveWay(hit release) bool {
 	work := r.underWay(record.InStep)
 	for _, set := range r.answered("break") {
-		args := set.Command.Args
-		if set.Command.Reply.ID == b.id && (slices.Contains(args, "--log") || slices.Contains(args, "--capture") || slices.Contains(args, "--snapshot")) {
-			return false
-		}
-		if slices.Contains(args, "--record") {
+		if slices.Contains(set.Command.Args, "--record") {
 			work = append(work, span{set.Command.Sent, r.recordEnd(set)})
 		}
 	}
-	return slices.ContainsFunc(work, func(s span) bool { return s.from <= b.possible.to.Add(slack) && b.possible.from <= s.to.Add(slack) })
+	return !r.wasSetWith(hit.Breakpoint, "--log", "--capture", "--snapshot", "--record") &&
+		slices.ContainsFunc(work, func(s span) bool { return s.from <= hit.to.Add(slack) && hit.from <= s.to.Add(slack) })
 }

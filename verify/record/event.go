@@ -61,12 +61,13 @@ type Start struct {
 
 // An Op is one request of the store's clients. It ended at its event's time.
 type Op struct {
-	Sent   Time   `json:"sent"`
-	Ticket uint64 `json:"ticket"` // unique; a swap stores it
-	Key    int    `json:"key"`
-	Swap   bool   `json:"swap,omitempty"`
-	Got    uint64 `json:"got,omitempty"` // the key's value before the request
-	Error  string `json:"error,omitempty"`
+	Sent   Time     `json:"sent"`
+	Ticket uint64   `json:"ticket"` // unique; a swap stores it
+	Key    int      `json:"key"`
+	Swap   bool     `json:"swap,omitempty"`
+	Got    uint64   `json:"got,omitempty"` // the key's value before the request
+	Error  string   `json:"error,omitempty"`
+	Way    []string `json:"way,omitempty"` // the hosts that a failed request needed
 }
 
 // A Pass is written just before a request runs the watched line, and again just after.

@@ -64,12 +64,24 @@ func (c *client) send(r request) {
 	op := record.Op{Sent: record.Now(), Ticket: r.Ticket, Key: r.Key, Swap: r.Swap}
 	answer, err := c.handle(r.Ticket, r)
 	if op.Got = answer.Value; err != nil {
-		op.Error = err.Error()
+		op.Error, op.Way = err.Error(), c.way(r)
 		c.streak.Store(0)
 	} else if c.streak.Add(1) == steadyAfter {
 		c.record.Write(record.Event{Milestone: record.Steady})
 	}
 	c.record.Write(record.Event{Op: &op})
+}
+
+// way returns the hosts of a request's gate, and then of its routers and the store. Mail is answered once the broker has it.
+func (c *client) way(r request) (hosts []string) {
+	tiers := c.layout.TierHosts()
+	for range 2 + r.Detours {
+		r = c.arrive(r)
+		if hosts = append(hosts, tiers[scatter(r)%uint64(len(tiers))]); r.Mail {
+			return hosts
+		}
+	}
+	return append(hosts, c.layout.StoreHosts()...)
 }
 
 func (c *client) handle(ticket uint64, r request) (reply, error) {
