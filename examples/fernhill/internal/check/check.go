@@ -200,7 +200,7 @@ func (r *Report) countIncidents(processes []*record.Process, w window) {
 			}
 		}
 		if r.Incidents[i.kind] = count; count > 0 {
-			r.problem("%s: %d; the first %s", i.name, count, detail)
+			r.problem("%s: %d; the first %s%s", i.name, count, detail, stillnessBefore(processes, first))
 		}
 	}
 }

@@ -193,3 +193,15 @@ func TestFleetThatNeverStartedIsNotClean(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAStallIsToldAndExcusesNothing(t *testing.T) {
+	r := newRun()
+	r.store.Trace = slices.Insert(r.store.Trace, 1,
+		record.Knot{Real: 3 * second, Clock: 3 * second, Straight: true}, record.Knot{Real: 3*second + 61*ms, Clock: 3*second + 61*ms})
+	r.store.Entries = []record.Entry{incident(3*second+62*ms, record.Election), incident(12*second, record.Abort)}
+	problems := r.check(t).Problems
+	told := slices.DeleteFunc(slices.Clone(problems), func(p string) bool { return !strings.Contains(p, "store-1 on h2 for 60") })
+	if len(problems) != 2 || len(told) != 1 || !strings.Contains(told[0], "election") {
+		t.Errorf("the problems are %q", problems)
+	}
+}
