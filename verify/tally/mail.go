@@ -60,7 +60,8 @@ func runSorter(s *service) error {
 		r := decode(body)
 		op := record.Op{Sent: record.Now(), Ticket: r.Ticket, Key: r.Key}
 		if err := so.handle(r.Ticket, r); err != nil {
-			op.Error = err.Error()
+			packer := s.layout.TierHosts()[scatter(so.arrive(r))%uint64(len(packers))]
+			op.Error, op.Way = err.Error(), append([]string{s.Host, packer}, s.layout.StoreHosts()...)
 		}
 		s.record.Write(record.Event{Op: &op})
 	})
