@@ -193,7 +193,7 @@ func (c cluster) logVerdict(when string, until time.Time) {
 // expectRepayment watches the lag of a long pause shrink. The checker's verdict covers that time too.
 func (c cluster) expectRepayment() {
 	c.Helper()
-	const repaid = 1 // seconds
+	const repaid = 10 // seconds
 	first, began := c.status().Clock, time.Now()
 	c.await("some lag to be repaid", func() bool {
 		now := c.status().Clock

@@ -1,6 +1,7 @@
 package kubernetes_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	core "k8s.io/api/core/v1"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 )
 
@@ -98,6 +100,7 @@ func TestShop(t *testing.T) {
 	c.step("probes wait out a pause", probeInPause)
 	c.step("deletions, rollouts and drains wait out a pause", changeInPause)
 	c.step("a pod's own grace and probes still count", keepOwnLimits)
+	c.step("a postStart hook joins the fleet", runStartHook)
 	c.step("an upgrade keeps the fleet", upgrade)
 	c.step("RBAC decides the role", logIn)
 	c.step("a pod joins only as itself", guardSocket)
@@ -105,6 +108,7 @@ func TestShop(t *testing.T) {
 	c.step("without the webhook", loseWebhook)
 	c.step("without the coordinators", loseCoordinators)
 	c.step("without the agents", loseAgents)
+	c.step("known bugs", showKnownBugs)
 	c.step("uninstalling leaves nothing", uninstall)
 }
 
@@ -273,6 +277,14 @@ func keepOwnLimits(c cluster) {
 	c.remove("stubborn") // which gives up long before the lengthened grace ends
 }
 
+func runStartHook(c cluster) {
+	c.startBare("shop", "hooked", 1, "lifecycle: {postStart: {exec: {command: [sh, -c, 'cat /proc/self/maps >/dev/shm/maps']}}}")
+	if maps := c.kubectl("exec", "--namespace=shop", "hooked", "--", "cat", "/dev/shm/maps"); !strings.Contains(maps, "clock") {
+		c.Errorf("the hook had no fleet's clock:\n%s", maps)
+	}
+	c.kubectl("delete", "pod", "--namespace=shop", "hooked")
+}
+
 func upgrade(c cluster) {
 	id := decode[api.Breakpoint](c, c.lull("break", "--json", "pricing", "main.listen", "--capture")).ID
 	c.inside("helm", "upgrade", "lull", "deploy/helm/lull", "--namespace=lull", "--set=coordinatorOptions={--hold-limit=14m},longestPause=30m", "--wait")
@@ -391,23 +403,29 @@ func loseCoordinators(c cluster) {
 	c.remove("orphan")
 }
 
+// placeAgents runs the agents on every node, or on none.
+func (c cluster) placeAgents(everywhere bool) {
+	selector := map[bool]string{true: "null", false: `"true"`}[everywhere]
+	c.kubectl("patch", "--namespace=lull", "daemonset/lull-agent", "--patch", `{"spec":{"template":{"spec":{"nodeSelector":{"nowhere":`+selector+`}}}}}`)
+	c.awaitRollouts("lull", "daemonset/lull-agent")
+}
+
 func loseAgents(c cluster) {
-	place := func(selector string) {
-		c.kubectl("patch", "--namespace=lull", "daemonset/lull-agent", "--patch", `{"spec":{"template":{"spec":{"nodeSelector":{"nowhere":`+selector+`}}}}}`)
-		c.awaitRollouts("lull", "daemonset/lull-agent")
-	}
-	place(`"true"`)
+	c.placeAgents(false)
 	c.deploy("shop", workload{Name: "patient", Probe: httpProbe})
 	c.expectOthersUntouched("no-agent")
 	c.expectNoHarm()
 	c.await("the waiting pod to be named", func() bool { return strings.Contains(c.whyOutside("shop/patient"), "waits to start") })
 	c.awaitRollouts("shop", "deployment/patient") // once its gate has given up
 	c.deploy("shop", workload{Name: "punctual", Probe: httpProbe})
-	place("null")
+	c.placeAgents(true)
 	pod := c.start("shop", workload{Name: "punctual", Probe: httpProbe})
 	c.await("the later pod to be a member, and the earlier one to be named", func() bool {
 		return c.isMember(pod.Name) && stopsAreOn(c.status()) && strings.Contains(c.whyOutside("shop/patient"), "while lull was away")
 	})
+	if !c.isMember(c.pods("shop", "app=patient")[0].Name) {
+		knownbug.Expect(c, "pod-starts-outside-without-agent", errors.New("the pod that waited two minutes runs outside the fleet"))
+	}
 	c.expectNoHarm()
 	c.remove("patient", "punctual")
 }

@@ -14,12 +14,17 @@ const (
 	TicketResource = "tickets"
 )
 
+// Roles has the highest first.
+var Roles = []api.Role{api.RoleAdmin, api.RoleDebug, api.RoleSnapshot, api.RoleLook}
+
 // A TicketSpec is a user's request. The chart's admission policy refuses one whose User and Groups are not those
 // that the API server authenticated, so the controller may believe whatever it reads from the API server.
 type TicketSpec struct {
 	User      string   `json:"user"`
 	Groups    []string `json:"groups"`
 	PublicKey []byte   `json:"publicKey"`
+	// Role is the most that the ticket may have. The policy checks it with the maker's whole credential, whose scopes the controller never sees.
+	Role api.Role `json:"role,omitempty"`
 }
 
 // A TicketStatus is the controller's answer: a Refusal, or the rest.

@@ -8,4 +8,4 @@ Found by a model tester of the change that had nodes count grace periods. The co
 
 **Considered.** Undoing the change. [A pause would then kill a container while it saves its data](pause-kills-restarting-container.md), which is worse.
 
-**Test.** None yet. It needs a cluster.
+**Test.** `TestShop`, in its step "known bugs". It needs a cluster.

@@ -9,3 +9,4 @@ Found by a model tester of the change that had nodes count grace periods. It had
 **What is left.** With no controller, the manifest's period counts. It also still limits the pod's own hook.
 
 **Test.** `TestGraceIsCountedInFleetTime` in internal/kube/grace.
+What is left is open, and shown by `TestShop`, in its step "known bugs". It needs a cluster.

@@ -13,3 +13,4 @@ Found by a model tester of Kubernetes. Each was shorter than `longestPause`.
 **Cost.** A pause ends unasked, if a pod has waited for `longestPause`.
 
 **Test.** `TestAPauseEndsBeforeKubeletKillsADeletedPod` in internal/kube/control.
+What is left is open, and shown by `TestShop`, in its step "known bugs". It needs a cluster.

@@ -73,7 +73,7 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 		Users:     c.Users(),
 		Costs:     c.Costs.Costs(),
 		Jobs:      c.jobs(),
-		Outside:   c.outside.list(time.Now()),
+		Outside:   c.outside.list(time.Now(), c.hasPlatform()),
 	}
 	status.Gap, _ = store.Read(c.DB, restore.Gap) // the disk reports its own trouble
 	if files, problem := c.Blobs.Storing(); problem != nil && status.Disk == "" {

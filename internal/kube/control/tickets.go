@@ -79,12 +79,12 @@ func (c *controller) answer(ctx context.Context, l login) (err error) {
 
 // decide gives the highest role that RBAC allows.
 func (c *controller) decide(ctx context.Context, spec kube.TicketSpec) (*kube.TicketStatus, error) {
-	for _, role := range []api.Role{api.RoleAdmin, api.RoleDebug, api.RoleSnapshot, api.RoleLook} {
+	for _, role := range kube.Roles {
 		allowed, err := c.allows(ctx, spec, role)
 		if err != nil {
 			return nil, err
 		}
-		if !allowed {
+		if !allowed || !spec.Role.Includes(role) {
 			continue
 		}
 		err = c.enter(ctx, spec.User, role)

@@ -1,11 +1,16 @@
 package control
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	authorization "k8s.io/api/authorization/v1"
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/client-go/kubernetes/fake"
+	faking "k8s.io/client-go/testing"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/kube"
@@ -38,5 +43,19 @@ func TestAnOldLoginDoesNotEndAFreshOneWithAHigherRole(t *testing.T) {
 	}
 	if isFresh(api.RoleDebug, []login{loginOf("ada", api.RoleDebug, loginLife), loginOf("ada", api.RoleLook, 0)}) {
 		t.Error("a lower role's login prolongs a higher one's")
+	}
+}
+
+func TestNoTicketHasMoreThanTheRoleThatTheAPIServerChecked(t *testing.T) {
+	cluster := fake.NewClientset()
+	cluster.PrependReactor("create", "subjectaccessreviews", func(faking.Action) (bool, runtime.Object, error) {
+		return true, &authorization.SubjectAccessReview{Status: authorization.SubjectAccessReviewStatus{Allowed: true}}, nil
+	})
+	cluster.PrependReactor("*", "configmaps", func(faking.Action) (bool, runtime.Object, error) {
+		return true, nil, errors.New("it gives a role")
+	})
+	c := controller{Config: Config{Cluster: cluster}}
+	if status, err := c.decide(t.Context(), kube.TicketSpec{User: "ada"}); err != nil || status.Refusal == "" {
+		t.Errorf("a request with no checked role got %v, %v", status, err)
 	}
 }

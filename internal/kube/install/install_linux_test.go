@@ -71,3 +71,16 @@ func TestCleaningSparesThePackagesAgent(t *testing.T) {
 		t.Error("it left an empty folder")
 	}
 }
+
+func TestAnUninstallationWaitsForPodsAtTheirGates(t *testing.T) {
+	for waits, state := range map[bool]core.ContainerState{true: {Running: &core.ContainerStateRunning{}}, false: {Terminated: &core.ContainerStateTerminated{}}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+			defer cancel()
+			pod := &core.Pod{Status: core.PodStatus{Phase: core.PodPending, InitContainerStatuses: []core.ContainerStatus{{Name: kube.GateContainer, State: state}}}}
+			if err := (Cluster{Client: fake.NewClientset(pod)}).awaitGates(ctx); (err != nil) != waits {
+				t.Errorf("with a gate in the state %v, it gives %v", state, err)
+			}
+		})
+	}
+}

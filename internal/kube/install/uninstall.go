@@ -48,6 +48,7 @@ func (c Cluster) Uninstall(ctx context.Context, fleet *rpc.Client, image string)
 	})
 	if fleet != nil {
 		step("free the clock", func(ctx context.Context) error { return awaitFreeClock(ctx, fleet) })
+		step("start the pods that have waited", c.awaitGates)
 	}
 	// Agents go first, since one with no services waits for a coordinator to hear that it leaves.
 	step("stop the agents", func(ctx context.Context) error {
@@ -116,6 +117,22 @@ func awaitFreeClock(ctx context.Context, fleet *rpc.Client) error {
 			return errors.New("the horizon has yet to be lifted")
 		}
 		return err
+	})
+}
+
+// awaitGates waits until no pod waits for its turn, since one whose agent had gone would wait for kube.AbsenceLimit.
+func (c Cluster) awaitGates(ctx context.Context) error {
+	return retry(ctx, "see the last gate open", func() error {
+		pods, err := c.Client.CoreV1().Pods(meta.NamespaceAll).List(ctx, meta.ListOptions{FieldSelector: "status.phase=Pending"})
+		if err != nil {
+			return err
+		}
+		for _, pod := range pods.Items {
+			if slices.ContainsFunc(pod.Status.InitContainerStatuses, func(c core.ContainerStatus) bool { return c.Name == kube.GateContainer && c.State.Terminated == nil }) {
+				return fmt.Errorf("%s/%s waits", pod.Namespace, pod.Name)
+			}
+		}
+		return nil
 	})
 }
 

@@ -89,6 +89,9 @@ func currentCluster(ctx context.Context) (*Cluster, error) {
 	return c, err
 }
 
+// lacksRole is how the chart's admission policy refuses too high a role.
+const lacksRole = "its maker lacks this role"
+
 type ticketObject struct {
 	APIVersion string `json:"apiVersion"`
 	Kind       string `json:"kind"`
@@ -133,9 +136,13 @@ func (c *Cluster) askForTicket(ctx context.Context) (string, error) {
 	request := ticketObject{APIVersion: kube.APIGroup + "/" + kube.APIVersion, Kind: "Ticket"}
 	request.Metadata.GenerateName = "login-"
 	request.Spec = kube.TicketSpec{User: self.Status.UserInfo.Username, Groups: self.Status.UserInfo.Groups, PublicKey: key.PublicKey().Bytes()}
-	text, err := json.Marshal(request)
-	if err == nil {
+	for _, role := range kube.Roles {
+		request.Spec.Role = role
+		text, _ := json.Marshal(request) // it has only strings and bytes
 		err = c.kubectlJSON(ctx, text, &request, "create", "--validate=false", "--filename=-")
+		if err == nil || !strings.Contains(err.Error(), lacksRole) {
+			break
+		}
 	}
 	if err != nil {
 		return "", fmt.Errorf("%w; lull must be installed there, and you must be bound to the ClusterRole lull-look, lull-snapshot, lull-debug or lull-admin", err)

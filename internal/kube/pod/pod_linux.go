@@ -26,7 +26,7 @@ import (
 // addressFile holds the pod's IP address, which only the gate is told. It lies beside the helper.
 const addressFile = "/address"
 
-var errUsage = errors.New("usage: lull-pod gate | probe OPTION... ACTION... | stop OPTION... [sleep SECONDS | ACTION...] | end; lull's webhook and chart write these")
+var errUsage = errors.New("usage: lull-pod gate | probe OPTION... ACTION... | start or stop OPTION... [sleep SECONDS | ACTION...] | end; lull's webhook and chart write these")
 
 // Run runs one command line.
 func Run(args []string) error {
@@ -39,6 +39,8 @@ func Run(args []string) error {
 		return gate(ctx)
 	case "probe":
 		return runProbe(ctx, podClock(), kube.NotesDir, args[1:], podAction)
+	case "start":
+		return runStart(ctx, podClock(), args[1:])
 	case "stop":
 		return runStop(ctx, podClock(), kube.NotesDir, args[1:])
 	case "end":

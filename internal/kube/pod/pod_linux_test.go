@@ -77,7 +77,7 @@ func TestAHookWaitsInFleetTime(t *testing.T) {
 			if pause > 0 {
 				want += pause + kube.Linger
 			}
-			must.Get(stop(t.Context(), pausedClock(0, pause), 30*time.Second, []string{"sleep", "5"}))
+			must.Get(stop(t.Context(), pausedClock(0, pause), 30*time.Second, func() []string { return []string{"sleep", "5"} }))
 			if took := time.Since(began); took < want || took > want+4*pollPeriod {
 				t.Errorf("with a pause of %v it took %v, not %v", pause, took, want)
 			}

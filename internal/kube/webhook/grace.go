@@ -50,7 +50,11 @@ func (e Enroller) rewritePreStop(pod *core.Pod, c *core.Container, helper string
 	}
 	command := []string{helper, "stop", "-container=" + c.Name, fmt.Sprintf("-grace=%ds", grace), fmt.Sprint("-turn=", turn)}
 	c.Lifecycle = cmp.Or(c.Lifecycle, &core.Lifecycle{})
-	hook := cmp.Or(c.Lifecycle.PreStop, &core.LifecycleHandler{})
+	c.Lifecycle.PreStop = e.behind(command, pod, c, cmp.Or(c.Lifecycle.PreStop, &core.LifecycleHandler{}))
+}
+
+// behind returns a hook in which a command of the helper's runs the container's own.
+func (e Enroller) behind(command []string, pod *core.Pod, c *core.Container, hook *core.LifecycleHandler) *core.LifecycleHandler {
 	if hook.Exec != nil && !IsSkipped(pod, c.Name) {
 		group := pod.Annotations[kube.GroupAnnotation] + "-hook"
 		command = append(command, "-group="+group, "-permit="+e.Key.Permit(group, group))
@@ -60,7 +64,7 @@ func (e Enroller) rewritePreStop(pod *core.Pod, c *core.Container, helper string
 	} else {
 		command = append(command, describe(c, core.ProbeHandler{Exec: hook.Exec, HTTPGet: hook.HTTPGet})...)
 	}
-	c.Lifecycle.PreStop = &core.LifecycleHandler{Exec: &core.ExecAction{Command: command}}
+	return &core.LifecycleHandler{Exec: &core.ExecAction{Command: command}}
 }
 
 // keepProbesGrace has kubelet count the usual periods after a skipped container's failed probe.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	core "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/resource"
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"lull.example/lull/internal/kube"
@@ -128,13 +129,28 @@ func (e Enroller) gate(pod *core.Pod) core.Container {
 		Command:      []string{"/bin/lull-pod", "gate"},
 		Env:          []core.EnvVar{field("POD_IP", "status.podIP"), field("NODE_IP", "status.hostIP")},
 		VolumeMounts: []core.VolumeMount{{Name: helperVolume, MountPath: kube.HelperDir}},
-		Resources:    core.ResourceRequirements{Limits: usual(first.Limits), Requests: usual(first.Requests)},
+		Resources:    withRoomForHelper(pod, core.ResourceRequirements{Limits: usual(first.Limits), Requests: usual(first.Requests)}),
 		SecurityContext: &core.SecurityContext{
 			RunAsUser: &user, RunAsNonRoot: new(true), ReadOnlyRootFilesystem: new(true), AllowPrivilegeEscalation: new(false),
 			Capabilities:   &core.Capabilities{Drop: []core.Capability{"ALL"}},
 			SeccompProfile: &core.SeccompProfile{Type: core.SeccompProfileTypeRuntimeDefault},
 		},
 	}
+}
+
+// withRoomForHelper raises a small limit on a pod's disk, since kubelet counts the helper's volume against the larger of the gate's
+// limit and the containers' sum. A large one stays, since a LimitRange may allow no more.
+func withRoomForHelper(pod *core.Pod, gate core.ResourceRequirements) core.ResourceRequirements {
+	const small, helperRoom = 100 << 20, 16 << 20
+	var limit int64
+	for _, c := range pod.Spec.Containers {
+		limit += c.Resources.Limits.StorageEphemeral().Value()
+	}
+	if 0 < limit && limit < small {
+		gate.Limits[core.ResourceEphemeralStorage] = *resource.NewQuantity(limit+helperRoom, resource.BinarySI)
+		gate.Requests[core.ResourceEphemeralStorage] = *gate.Requests.StorageEphemeral() // or the limit would be its default
+	}
+	return gate
 }
 
 // prepare gives the helper to a container that lasts. A skipped one needs its hook too, since it has the pod's lengthened grace period.
@@ -146,6 +162,9 @@ func (e Enroller) prepare(pod *core.Pod, c *core.Container, turn int) {
 	if !IsSkipped(pod, c.Name) {
 		dir = kube.HelperDir
 		e.rewriteProbes(pod, c)
+		if c.Lifecycle != nil && c.Lifecycle.PostStart != nil {
+			c.Lifecycle.PostStart = e.behind([]string{kube.Helper, "start"}, pod, c, c.Lifecycle.PostStart)
+		}
 	}
 	c.VolumeMounts = append(c.VolumeMounts, core.VolumeMount{Name: helperVolume, MountPath: dir, ReadOnly: true}, core.VolumeMount{Name: notesVolume, MountPath: kube.NotesDir})
 	e.rewritePreStop(pod, c, path.Join(dir, path.Base(kube.Helper)), turn)

@@ -198,3 +198,19 @@ func FuzzReview(f *testing.F) {
 		}
 	})
 }
+
+func TestAPostStartHookRunsBehindTheHelper(t *testing.T) {
+	_, pod := admit(t, "shop", []byte(`{"metadata": {"name": "web"}, "spec": {"containers": [{"name": "web", "lifecycle": {"postStart": {"sleep": {"seconds": 4}}}}]}}`))
+	if hook := pod.Spec.Containers[0].Lifecycle.PostStart; hook.Exec == nil || !slices.Equal(hook.Exec.Command, []string{kube.Helper, "start", "sleep", "4"}) {
+		t.Errorf("the hook is %v", hook)
+	}
+}
+
+func TestTheHelperDoesNotUseUpASmallLimitOnDisk(t *testing.T) {
+	for limit, want := range map[string]string{"5Mi": "21Mi", "2Gi": "2Gi"} {
+		_, pod := admit(t, "shop", []byte(`{"metadata": {"name": "web"}, "spec": {"containers": [{"name": "web", "resources": {"limits": {"ephemeral-storage": "`+limit+`"}}}]}}`))
+		if gate := pod.Spec.InitContainers[0].Resources; gate.Limits.StorageEphemeral().String() != want || !gate.Requests.StorageEphemeral().IsZero() {
+			t.Errorf("with a limit of %s, the gate has %v", limit, gate)
+		}
+	}
+}

@@ -27,6 +27,7 @@ spec:
               properties:
                 user: {type: string, maxLength: 1024}
                 groups: {type: array, maxItems: 1024, items: {type: string, maxLength: 1024}}
+                role: {type: string, enum: [look, snapshot, debug, admin]}
                 publicKey: {type: string, maxLength: 64, pattern: "^[A-Za-z0-9+/]{43}=$"}
             status:
               type: object
@@ -46,6 +47,10 @@ spec:
   validations:
     - expression: object.spec.user == request.userInfo.username && object.spec.groups.all(group, group in request.userInfo.groups)
       message: a ticket must name its own maker, and only groups that its maker is in
+    - expression: has(object.spec.role)
+      message: a ticket must name a role; use the lull command of this chart's release
+    - expression: '!has(object.spec.role) || authorizer.group("lull.example").resource("tickets").check(object.spec.role).allowed()'
+      message: its maker lacks this role
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding

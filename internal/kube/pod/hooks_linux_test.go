@@ -116,7 +116,16 @@ func TestAHooksCommandJoinsTheFleet(t *testing.T) {
 	if got := inFleet(hook, socket, "web-hook", "permit"); !slices.Equal(got, hook) {
 		t.Errorf("with no agent, the hook is %q", got)
 	}
-	defer must.Get(net.Listen("unix", socket)).Close()
+	agent := must.Get(net.Listen("unix", socket))
+	defer agent.Close()
+	if got := inFleet(hook, socket, "web-hook", "permit"); !slices.Equal(got, hook) {
+		t.Errorf("with a stalled agent, the hook is %q", got)
+	}
+	go func() {
+		for conn, err := agent.Accept(); err == nil; conn, err = agent.Accept() {
+			_ = conn.Close()
+		}
+	}()
 	if got := inFleet(hook, socket, "web-hook", "permit"); got[1] != kube.Launcher || !slices.Equal(got[len(got)-3:], []string{"--", "sleep", "10"}) {
 		t.Errorf("with an agent, the hook is %q", got)
 	}
@@ -144,4 +153,14 @@ func TestAHookLastsUntilItsChildrenHaveWritten(t *testing.T) {
 	if _, err := os.Stat(done); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAPostStartHookCountsFleetTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		must.Succeed(t, runStart(t.Context(), pausedClock(0, time.Minute), []string{"sleep", "5"}))
+		if took := time.Since(began).Round(time.Second); took != 65*time.Second {
+			t.Errorf("a sleep of 5 s that began in a pause of 60 took %v", took)
+		}
+	})
 }
