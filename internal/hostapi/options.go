@@ -36,6 +36,11 @@ func CheckOptions(spec api.BreakpointSpec) error {
 	if _, err := hitcount.Parse(spec.HitCondition, spec.Times); err != nil {
 		return rpc.Errorf(rpc.Invalid, "%v", err)
 	}
+	for _, option := range spec.Picks() {
+		if option.Pairs != "" && len(option.Pairs.List()) == 0 {
+			return rpc.Errorf(rpc.Invalid, "--%s takes NAME=VALUE, not %.80q", option.Name, option.Pairs)
+		}
+	}
 	_, err := TermsOf(spec)
 	return err
 }

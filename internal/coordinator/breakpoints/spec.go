@@ -24,6 +24,8 @@ func CheckSpec(spec api.BreakpointSpec) error {
 		return rpc.Errorf(rpc.Invalid, "a breakpoint needs a group and a location, such as `lull break pricing quote.go:42`")
 	case len(spec.Group)+len(spec.Location)+len(spec.Condition)+len(spec.Log) > maxSpecBytes:
 		return rpc.Errorf(rpc.TooLarge, "a breakpoint's location, condition and message may have %d bytes in all", maxSpecBytes)
+	case len(spec.InModule)+len(spec.OwnCopy) > maxSpecBytes:
+		return rpc.Errorf(rpc.TooLarge, "a breakpoint's in_module and own_copy may have %d bytes in all", maxSpecBytes)
 	}
 	if err := hostapi.CheckOptions(spec); err != nil {
 		return err

@@ -125,18 +125,22 @@ func (c *Service) keep(ctx context.Context, process hosts.Resident) error {
 		return err
 	}
 	pace := rate.NewLimiter(sourcesPerSecond, sourcesAtFirst)
-	find := func(query target.SourceQuery) (string, bool, error) {
-		_ = pace.Wait(ctx) // the call sees the end of ctx
-		text, err := hosts.Ask(ctx, hostapi.FindSource, process, hostapi.FindSourceRequest{Incarnation: process.Incarnation, Query: query})
-		if rpc.CodeOf(err) == rpc.Failed { // the host has looked
-			return "", false, nil
-		}
-		return text, err == nil, err
+	keepPart := func(part builds.SourcePart, files []target.SourceQuery) error {
+		s := search{ask: askForSource, first: process}
+		s.add(c.Hosts.Residents(func(p api.Process) bool { return p.Build == process.Build }))
+		return c.Store.Keep(build, part, files, func(query target.SourceQuery) (string, bool, error) {
+			_ = pace.Wait(ctx) // the call sees the end of ctx
+			return s.find(ctx, query)
+		})
 	}
-	if err := c.Store.Keep(build, builds.OwnSource, list.Own, find); err != nil {
+	if err := keepPart(builds.OwnSource, list.Own); err != nil {
 		return err
 	}
-	return c.Store.Keep(build, builds.LibrarySource, list.Libraries, find)
+	return keepPart(builds.LibrarySource, list.Libraries)
+}
+
+func askForSource(ctx context.Context, process hosts.Resident, query target.SourceQuery) (string, error) {
+	return hosts.Ask(ctx, hostapi.FindSource, process, hostapi.FindSourceRequest{Incarnation: process.Incarnation, Query: query})
 }
 
 // prune lets a build's source go with its binary.

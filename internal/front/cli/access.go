@@ -10,6 +10,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/front/render"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/kube/login"
 	"lull.example/lull/internal/ticket"
@@ -80,6 +81,9 @@ func loginCommand() *cobra.Command {
 		}
 		if all := coordinators.Load(); all != nil {
 			h.RememberCoordinators(t.Coordinator, *all)
+		}
+		if old, err := h.Ticket(); err == nil && old.Role() == api.RoleAdmin && user.Role != api.RoleAdmin {
+			render.New(cmd.ErrOrStderr(), false).Warnf("Note: this replaces an administrator's ticket in %s. A coordinator writes one in its own home whenever it starts. For two logins, set %s.", h, home.Variable)
 		}
 		return user, errors.Join(login.Remember(h, cluster), h.Login(t))
 	}, func(in *invocation, user api.User) {

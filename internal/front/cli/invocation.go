@@ -174,7 +174,7 @@ func (in *invocation) printJSON(pointer any) error {
 }
 
 func newEncoder(w io.Writer) *json.Encoder {
-	encoder := json.NewEncoder(w)
+	encoder := json.NewEncoder(render.JSONWriter{To: w})
 	encoder.SetEscapeHTML(false)
 	return encoder
 }

@@ -25,6 +25,7 @@ type breakpoint struct {
 	isForOneHit   bool               // the present one takes a snapshot, or counts only up to the next hit
 	earlierPasses uint64             // before the present one
 	hasChanged    bool
+	lastTraces    map[string]api.Hit // by process: see repeatsTrace
 }
 
 // A breakpointView is Delve's Breakpoint. It has no address, since each build has its own.
@@ -129,7 +130,7 @@ func (s *session) createBreakpoint(ctx context.Context, in struct {
 		return nil, fmt.Errorf("a breakpoint is named %s already", view.Name)
 	}
 	view.ID, view.TotalHitCount = s.lastID+1, 0
-	b := &breakpoint{place: s.placeOf(location)}
+	b := &breakpoint{place: s.placeOf(location), lastTraces: map[string]api.Hit{}}
 	err := s.arm(ctx, b, view)
 	if err != nil {
 		return nil, err

@@ -156,7 +156,7 @@ func (s *session) resume(ctx context.Context) (state, error) {
 		s.stop = nil
 		fleet, failure := s.nextState(ctx)
 		var traced <-chan time.Time
-		if s.fleet.Holds(fleet) {
+		if s.fleet.Holds(fleet) && !s.isAtOtherGroup(fleet) {
 			if hasAllTraces || !s.hasTracepoint() {
 				return s.arrive(ctx, fleet)
 			}
@@ -187,7 +187,9 @@ func (s *session) resume(ctx context.Context) (state, error) {
 				s.Log.Hit(hit)
 			}
 		case hit.Kind == api.HitLog:
-			return s.traced(b, hit), nil
+			if !b.repeatsTrace(hit) {
+				return s.traced(b, hit), nil
+			}
 		case hit.Kind == api.HitSnapshot && !hit.LetGo:
 			return s.arrive(ctx, api.FleetState{Hit: &hit})
 		default:
@@ -247,6 +249,7 @@ func (s *session) arrive(ctx context.Context, fleet api.FleetState) (state, erro
 		return s.pickGoroutine(ctx)
 	}
 	s.fleet.Shows(hit)
+	s.lastStoppedBy = hit.Breakpoint
 	t := s.threadAt(*hit)
 	for _, result := range hit.Returned {
 		t.ReturnValues = append(t.ReturnValues, asLine(result))

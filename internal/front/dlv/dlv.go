@@ -66,14 +66,15 @@ type session struct {
 
 	stopped chan struct{} // has a value for each command whose client waits for an event
 
-	mu          sync.Mutex // guards the rest
-	stop        *stop      // nil while the client has nothing to read
-	breakpoints []*breakpoint
-	cleared     []int // the fleet's numbers of those that are gone, whose hits may yet come
-	lastID      int
-	paths       client.Paths
-	localPaths  map[string]string // what paths has given for each file
-	compared    map[string]bool   // see compareSource
+	mu            sync.Mutex // guards the rest
+	stop          *stop      // nil while the client has nothing to read
+	lastStoppedBy int        // the fleet's number of the breakpoint whose hit was last shown
+	breakpoints   []*breakpoint
+	cleared       []int // the fleet's numbers of those that are gone, whose hits may yet come
+	lastID        int
+	paths         client.Paths
+	localPaths    map[string]string // what paths has given for each file
+	compared      map[string]bool   // see compareSource
 }
 
 type request struct {

@@ -49,10 +49,20 @@ func (s *session) atStop(read method) method {
 }
 
 func (s *session) ownHit(fleet api.FleetState) *api.Hit {
-	if fleet.Hit == nil || fleet.Hit.Owner != s.fleet.User.Name {
+	if fleet.Hit == nil || fleet.Hit.Owner != s.fleet.User.Name || s.isAtOtherGroup(fleet) {
 		return nil
 	}
 	return fleet.Hit
+}
+
+// isAtOtherGroup reports whether the user has stopped the fleet from another client, in a group that this one does not debug.
+func (s *session) isAtOtherGroup(fleet api.FleetState) bool {
+	hit := fleet.Hit
+	if hit == nil || hit.Owner != s.fleet.User.Name || s.Group == api.AnyGroup || s.Group == hit.Group {
+		return false
+	}
+	isOwnStep := hit.Kind == api.HitStep && hit.Breakpoint == s.lastStoppedBy // it may have returned to a caller
+	return !isOwnStep && s.breakpointOf(*hit) == nil
 }
 
 // followFailedStep moves the client to the pause that a step leaves if it does not finish.

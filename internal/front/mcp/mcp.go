@@ -54,7 +54,8 @@ func Serve(ctx context.Context, config Config, in io.ReadCloser, out io.WriteClo
 	if config.AllowHolds {
 		a.addHoldingTools()
 	}
-	err := a.server.Run(ctx, &sdk.IOTransport{Reader: in, Writer: out})
+	defer in.Close()
+	err := a.server.Run(ctx, newTransport(in, out))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.session != nil {

@@ -69,7 +69,7 @@ func (p *Printer) Value(v api.Variable, page api.Page) {
 	end := int64(page.Start + len(v.Children))
 	partial := v.Indexed && (page.Start > 0 || end < v.Len)
 	unfolded := slices.ContainsFunc(v.Children, func(child api.Variable) bool { return len(child.Children) > 0 })
-	if len(v.Children) == 0 && page.Start == 0 || !partial && (v.Readable || !unfolded && len(v.Value) <= widestValue) {
+	if len(v.Children) == 0 && (page.Start == 0 || !v.Indexed) || !partial && (v.Readable || !unfolded && len(v.Value) <= widestValue) {
 		p.line(value(v), inferred(v.Inferred))
 		return
 	}

@@ -26,4 +26,7 @@ func TestNamesOfCMeanWhatTheyDoInGoCode(t *testing.T) {
 	}
 	_, err := x.Eval(top.Place, "C.unheard", api.Page{})
 	wantError(t, err, "C.unheard")
+	if generated := must.Get(x.Symbols(api.SymbolsRequest{Kind: api.Globals, Own: true, Filter: "_cgo"})).Names; len(generated) > 0 {
+		t.Errorf("the program's own globals include %v", generated)
+	}
 }

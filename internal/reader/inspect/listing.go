@@ -25,7 +25,7 @@ func (p *Process) Symbols(request api.SymbolsRequest) (list api.SymbolList, err 
 	}
 	var names []string
 	isOwn := func(name string) bool {
-		return s.locations.Libraries.OwnsPackage(expr.Unescape(symbols.PackageOf(name)))
+		return s.locations.Libraries.OwnsPackage(expr.Unescape(symbols.PackageOf(name))) && !strings.Contains(name, "._cgo_") // which cgo has generated
 	}
 	switch request.Kind {
 	case api.Functions:

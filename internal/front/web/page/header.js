@@ -10,6 +10,9 @@ const tabs = [["", "Fleet"], ["code", "Code"], ["hits", "Hits"], ["requests", "R
 /** Each tab leads back to where the user left it. */
 const lastAddresses = new Map(tabs.map(([view]) => [view, `#/${view}`]));
 
+/** A user who goes to another view has read why the last hold ended. */
+const forgetEnding = () => { session.ending = undefined; };
+
 export function header() {
   const { user, state, isLost, ending } = session;
   const current = /^#\/(\w*)/.exec(location.hash)?.[1] ?? "";
@@ -18,7 +21,7 @@ export function header() {
   }
   return [
     el("a", { className: "brand", href: "#/" }, "lull"),
-    user && el("nav", "", tabs.map(([view, name]) => el("a", { href: lastAddresses.get(view), ariaCurrent: view === current ? "page" : null }, name))),
+    user && el("nav", "", tabs.map(([view, name]) => el("a", { href: lastAddresses.get(view), onclick: forgetEnding, ariaCurrent: view === current ? "page" : null }, name))),
     el("div", { id: "state" }, isLost ? outage() : state && describe(state, ending)),
     user && el("div", { id: "user" }, `${user.name} (${user.role})`, el("button", { onclick: leave }, "Log out")),
   ];

@@ -178,7 +178,7 @@ function request(slot, stack, start, isStepOver) {
   lastRead = isStepOver ? lastRead : index;
   const tree = askAt({ slot, moment: readAt, scope: { hit: id, ...start } }, "tree", "tree", {});
   return el("div", "request",
-    panel("Stack", null, stackList(frames, index, (to) => location.assign(here({ frame: String(to) })))),
+    panel("Stack", null, stackList(frames, index, (to, isPassing) => location[isPassing ? "replace" : "assign"](here({ frame: String(to) })))),
     el("div", "",
       index !== lastRead ? panel("No frame", null, note("The request has gone on, and the end of a step is not stored.")) : frame && !frame.gap
         ? framePanels(frame, { slot: `${slot} ${frames.length - index} ${frame.function}`, moment: readAt, scope: { hit: id, ...start, frame: index } }, index === 0 ? hit?.returned : [])

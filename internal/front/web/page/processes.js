@@ -5,10 +5,10 @@ import { el } from "./dom.js";
 import { askAt, redraw } from "./readings.js";
 import { byName, count, duration, functionOf, isOwn, matches, position, shortFunction } from "./text.js";
 import { expressions, valueOf } from "./variables.js";
-import { filterBox, note, panel, show } from "./widgets.js";
+import { filterBox, fold, note, panel, show } from "./widgets.js";
 
 const listedStacks = 200;
-const listedIDs = 20;
+const listedIDs = 20, mostIDs = 1000;
 const listedGlobals = 50;
 
 const filters = { goroutines: filterBox(), globals: filterBox() };
@@ -46,15 +46,18 @@ function goroutineStack({ state, frames, count: total, members: [{ process, ids,
   const title = calls.find(isOwn) ?? calls.findLast((frame) => frame.function !== "runtime.goexit");
   /** @param {Frame} frame */
   const call = (frame) => [el("code", "", functionOf(frame)), " ", el("span", "faint", position(frame))];
+  /** @param {number} id */
+  const idLink = (id) => el("a", {
+    href: here({ tab: "", frame: "", process, goroutine: id }), ariaLabel: `Goroutine ${id}`, title: goroutines.find((g) => g.id === id)?.operation ?? "",
+  }, String(id));
   return el("div", { key: `${process} ${ids[0]}`, className: "goroutine" },
-    el("details", "",
-      el("summary", "", el("b", "", `${total.toLocaleString("en")} × `), title && call(title), " ", el("span", "kind log", state),
-        waitedMs >= 1000 && el("span", "faint", ` for ${total > 1 ? "up to " : ""}${duration(waitedMs / 1000)}`)),
-      calls.map((frame) => el("div", frame.library ? "call faint" : "call", call(frame)))),
-    el("div", "ids", ids.slice(0, listedIDs).map((id) => el("a", {
-      href: here({ tab: "", frame: "", process, goroutine: id }), ariaLabel: `Goroutine ${id}`, title: goroutines.find((g) => g.id === id)?.operation ?? "",
-    }, String(id))),
-      total > listedIDs && el("span", "faint", `and ${total - listedIDs} more`)));
+    fold(`stack ${process} ${ids[0]}`,
+      [el("b", "", `${total.toLocaleString("en")} × `), title && call(title), " ", el("span", "kind log", state),
+        waitedMs >= 1000 && el("span", "faint", ` for ${total > 1 ? "up to " : ""}${duration(waitedMs / 1000)}`)],
+      () => calls.map((frame) => el("div", frame.library ? "call faint" : "call", call(frame)))),
+    el("div", "ids", ids.slice(0, listedIDs).map(idLink),
+      total > listedIDs && fold(`ids ${process} ${ids[0]}`, el("span", "faint", `and ${total - listedIDs} more`), () =>
+        el("div", "ids", ids.slice(listedIDs, mostIDs).map(idLink), total > mostIDs && el("span", "faint", "For the rest, run: lull goroutines --json")))));
 }
 
 /**

@@ -5,11 +5,12 @@ import { el } from "./dom.js";
 import { ask } from "./readings.js";
 import { snapshotButton, snapshotFailure } from "./taking.js";
 import { count, duration, position, shortFunction } from "./text.js";
-import { form, note, panel, row, show, steady, table } from "./widgets.js";
+import { fold, form, note, panel, row, show, steady, table } from "./widgets.js";
 
 /** Each listing asks every host. */
 const everyMs = 5000;
 const listedPlaces = 100;
+const listedAlike = 100;
 const ages = [[0, "any"], [100, "over 100 ms"], [2000, "over 2 s"], [30_000, "over 30 s"]];
 
 export function requestsView() {
@@ -45,7 +46,8 @@ function requestTable({ requests, cycles, possible_cycles: possible = [], unlist
 function requestRow([r, ...others]) {
   return row(r.id, duration(r.age_ms / 1000),
     el("div", "wraps", r.stream && [el("span", "kind log", "stream"), " "], el("code", "", r.operation),
-      others.length > 0 && el("b", "", ` and ${others.length.toLocaleString("en")} more`),
+      others.length > 0 && fold(`like ${r.id}`, el("b", "", `and ${others.length.toLocaleString("en")} more`), () => [
+        others.slice(0, listedAlike).map(alikeRow), others.length > listedAlike && note("For the rest, run: lull requests --json")]),
       el("span", "aside faint", `${r.id}, through ${r.through.join(" → ")}${r.tag ? `, tagged ${r.tag}` : ""}`)),
     el("div", "wraps",
       r.file ? [el("code", "", shortFunction(r.function)), " ", el("a", { href: link("code", r.group, { file: r.file, line: r.line }) }, position(r))] : "it moved too fast to be read",
@@ -55,3 +57,7 @@ function requestRow([r, ...others]) {
       r.unproven && el("span", "aside warning", "the request only started this goroutine")),
     snapshotButton({ request: r.id }, "Snapshot", "small"));
 }
+
+/** @param {InFlight} r */
+const alikeRow = (r) => el("div", { key: r.id, className: "row" },
+  el("code", "", r.operation), el("span", "faint", `${r.id}, for ${duration(r.age_ms / 1000)}`), snapshotButton({ request: r.id }, "Snapshot", "small"));

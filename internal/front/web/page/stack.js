@@ -27,6 +27,11 @@ export function failedFrame(frames) {
   return top && failureAt(top) ? Math.max(0, frames.findIndex((frame) => isOwn(frame) && frame.process === top.process && frame.hop === top.hop)) : 0;
 }
 
+// A radio button gets the same click from an arrow key as from the pointer.
+let isArrowDown = false;
+addEventListener("keydown", ({ key }) => { isArrowDown = /^Arrow/.test(key); });
+addEventListener("keyup", () => { isArrowDown = false; });
+
 /** @param {Frame} frame @param {boolean} isFirst */
 const hopHeading = (frame, isFirst) => el("p", "hop",
   !isFirst && el("span", "faint", `${frame.tie ?? "called by"} `), el("b", "service", frame.process),
@@ -36,7 +41,7 @@ const hopHeading = (frame, isFirst) => el("p", "hop",
 /**
  * @param {Frame[]} frames
  * @param {number} picked
- * @param {(index: number) => void} pick
+ * @param {(index: number, isPassing: boolean) => void} pick is told if the user is only moving through the frames, by arrow keys
  */
 export function stackList(frames, picked, pick) {
   /** @type {(Description | number[])[]} */
@@ -44,7 +49,7 @@ export function stackList(frames, picked, pick) {
   /** @param {number} index */
   const choice = (index, frame = frames[index]) =>
     el("label", { key: frames.length - index, className: "frame", title: `${frame.function}\n${frame.file}:${frame.line}` },
-      el("input", { type: "radio", name: "frame", value: String(index), checked: index === picked, onclick: () => pick(index) }),
+      el("input", { type: "radio", name: "frame", value: String(index), checked: index === picked, onclick: () => pick(index, isArrowDown) }),
       el("span", "number", String(index)), el("code", "name", functionOf(frame)), el("span", "faint", position(frame), frame.line_inferred && inferredMark("line inferred")));
   frames.forEach((frame, index) => {
     const before = frames[index - 1];

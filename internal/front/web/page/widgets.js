@@ -24,6 +24,24 @@ export const kindMark = (kind) => el("span", `kind ${kind}`, kind);
 /** It follows a value or a line that lull has worked out from optimised code. */
 export const inferredMark = (text = "inferred") => el("span", { className: "warning", title: "Worked out from optimised code, so in rare cases it is wrong" }, ` (${text})`);
 
+/** The folds that the user has opened, which stay so when Back returns to them. @type {Set<string>} */
+const openFolds = new Set();
+
+/**
+ * Describes a line that opens to show more.
+ * @param {string} key names it on the whole page
+ * @param {Content} summary
+ * @param {() => Content} draw
+ */
+export function fold(key, summary, draw) {
+  /** @param {Event} event */
+  const ontoggle = ({ target }) => {
+    openFolds[/** @type {HTMLDetailsElement} */ (target).open ? "add" : "delete"](key);
+    redraw();
+  };
+  return el("details", { key, open: openFolds.has(key), ontoggle }, el("summary", "", summary), openFolds.has(key) && draw());
+}
+
 /** @param {string[]} heading @param {Content[]} rows */
 export const table = (heading, rows) => el("table", "", el("thead", "", el("tr", "", heading.map((text) => el("th", "", text)))), el("tbody", "", rows));
 
