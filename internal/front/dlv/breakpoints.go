@@ -19,13 +19,13 @@ import (
 // A breakpoint keeps its number for the client, though the fleet's may be replaced.
 type breakpoint struct {
 	breakpointView
-	place         api.BreakpointSpec // with no options
-	fleetIDs      []int              // the last is the present one
-	isEnding      bool               // it has had its one hit, though the fleet may still list it
-	isForOneHit   bool               // the present one takes a snapshot, or counts only up to the next hit
-	earlierPasses uint64             // before the present one
-	hasChanged    bool
-	lastTraces    map[string]api.Hit // by process: see repeatsTrace
+	place           api.BreakpointSpec // with no options
+	fleetIDs        []int              // the last is the present one
+	isEnding        bool               // it has had its one hit, though the fleet may still list it
+	isForOneHit     bool               // the present one takes a snapshot, or counts only up to the next hit
+	earlierPasses   uint64             // before the present one
+	hasNewCondition bool               // the fleet has not run since that was set, so its stops were tested with the old one
+	lastTraces      map[string]api.Hit // by process: see repeatsTrace
 }
 
 // A breakpointView is Delve's Breakpoint. It has no address, since each build has its own.
@@ -211,8 +211,10 @@ func (s *session) rearm(ctx context.Context) error {
 }
 
 func (s *session) change(ctx context.Context, b *breakpoint, view breakpointView) error {
+	isNew := view.Cond != b.Cond
 	err := s.changeInFleet(ctx, b, view)
-	if b.hasChanged = true; err == nil {
+	if err == nil {
+		b.hasNewCondition = b.hasNewCondition || isNew
 		_, _ = s.nextState(ctx) // or else the next continue does that
 	}
 	return err
@@ -222,7 +224,8 @@ func (s *session) changeInFleet(ctx context.Context, b *breakpoint, view breakpo
 	view.File, view.Line, view.FunctionName, view.TotalHitCount = b.File, b.Line, b.FunctionName, b.TotalHitCount
 	old := b.fleetID()
 	if view.HitCond == b.HitCond && !view.HitCondPerG && view.message() == b.message() {
-		_, err := api.Change.Call(ctx, s.rpc, api.ChangeRequest{ID: old, Condition: &view.Cond, Disabled: &view.Disabled})
+		_, mayHit := b.test().After(b.TotalHitCount)
+		_, err := api.Change.Call(ctx, s.rpc, api.ChangeRequest{ID: old, Condition: &view.Cond, Disabled: new(view.Disabled || !mayHit)})
 		if err == nil {
 			b.breakpointView = view
 		}

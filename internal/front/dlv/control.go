@@ -150,7 +150,9 @@ func (s *session) unlocked(wait func()) {
 func (s *session) resume(ctx context.Context) (state, error) {
 	err := s.rearm(ctx)
 	if err == nil && s.stop != nil && s.stop.number != 0 {
-		_, err = api.Continue.Call(ctx, s.rpc, api.ContinueRequest{Stop: s.stop.number})
+		var fleet api.FleetState
+		fleet, err = api.Continue.Call(ctx, s.rpc, api.ContinueRequest{Stop: s.stop.number})
+		s.noteRunning(fleet)
 	}
 	for hasAllTraces := false; err == nil; {
 		s.stop = nil

@@ -87,7 +87,18 @@ func (s *session) nextState(ctx context.Context) (api.FleetState, error) {
 		s.fleet.Shows(fleet.Hit)
 		fleet, err = api.Continue.Call(ctx, s.rpc, api.ContinueRequest{Stop: fleet.Stop})
 	}
+	s.noteRunning(fleet)
 	return fleet, err
+}
+
+// noteRunning takes note if no stop is left from before a change of a condition.
+// Later stops are not judged again, since a condition may turn false between a pass and the freeze.
+func (s *session) noteRunning(fleet api.FleetState) {
+	if fleet.State == api.Running && !fleet.Stopping {
+		for _, b := range s.breakpoints {
+			b.hasNewCondition = false
+		}
+	}
 }
 
 func (s *session) isWanted(ctx context.Context, hit api.Hit) bool {
@@ -101,11 +112,15 @@ func (s *session) isWanted(ctx context.Context, hit api.Hit) bool {
 		return false
 	case hit.Breakpoint != b.fleetID() && !b.test().Met(b.earlierPasses):
 		return false
-	case b.Cond == "" || !b.hasChanged:
+	case b.Cond == "" || !b.hasNewCondition:
 		return true
 	}
 	met, err := api.Eval.Call(ctx, s.rpc, api.EvalRequest{Scope: api.Scope{Hit: hit.ID}, Expr: b.Cond})
-	return err != nil || met.Value != "false"
+	if err != nil || met.Value != "false" {
+		return true
+	}
+	s.Log.Warnf("Hit %s is not shown: it came as the condition of breakpoint %d was set, and does not meet it.", hit.ID, b.ID)
+	return false
 }
 
 func (s *session) hasTracepoint() bool {
