@@ -22,5 +22,8 @@ This does not cover the agent's borrowing, below. That holds the socket across s
 
 **Cost.** That time, on hosts with a member that is not in Go.
 
-**Left.** Sockets are still borrowed from running processes while the clock runs at under half its rate, and when a host is asked about a lost one. No option can be set without a descriptor.
+**Second fix.** Under a slow clock, the guard first asks the kernel which sockets have data queued, and borrows only those from a program that is not in Go. That costs one listing of its network for each scan.
+A C loop with 128 idle sockets got 272 such events in 2,933 scans that borrowed them all, and 2 in 9,369 that only listed its descriptors.
+
+**Left.** Busy sockets are still borrowed from running processes while the clock runs at under half its rate. All are when a host is asked about a lost one, or about a full connection's sender. No option can be set without a descriptor.
 `TestASocketThatIsClosedWhileBorrowedLeavesItsEpollSet` in `internal/base/proc` closes one in the middle of the loan, and is an expected failure.

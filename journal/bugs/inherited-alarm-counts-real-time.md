@@ -14,4 +14,7 @@ Such a program lends its timers to the kernel for an exec of its own. It used to
 
 **Left.** A plain build has no thread to count a timer, and nothing of lull's runs in it when the kernel's fires.
 
+**Tried and undone.** A Go program that inherits an alarm got the C library's hook, whose thread took the alarm over. But Go's own calls pass that hook by, so `getitimer` then said that 272 years were left, and an alarm
+that the program cancels would still ring. To send those calls through the hook, it would have to run on a goroutine's small stack.
+
 **Tests.** `TestAnInheritedAlarmStandsStillInAPause` and `TestAnInheritedAlarmRings` in e2e/stock. The first has the plain build as an expected failure.

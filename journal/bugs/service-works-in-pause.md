@@ -29,3 +29,6 @@ An earlier attempt of this kind was dropped when `TestPowerLossMidPause` failed.
 
 **A proof that failed.** The claim was that a freeze which outlives every lull process could not end within 10 s, so that this is a limit and no bug. But the kernel can end one. A C program that armed a POSIX timer for SIGCONT in 1 s, and then stopped itself
 with SIGSTOP, went on after 1.000 s with no other process's help (Linux 7.3). Nor has every lull process died here: the agent lives. A fix along those lines would have a cost, since a parent sees the stop, but it is not impossible.
+
+**Tried and undone.** The freezer kept a pipe for each process, whose closing sent it SIGSTOP. The worker still did about 30 jobs in two runs of three. And when the agent and its watchdog were killed with the freezer, as when
+a pod ends, the worker was still stopped 13 s later in all three. That is worse, and more common.

@@ -10,4 +10,6 @@ Found in the simulator, when hosts were first dropped.
 coordinator are the same silence, and after that one it must run on within 10 s. So the fleet may pause and the host must run. [gone-hosts](../gone-hosts.md) has the two remedies that were thought through.
 Without the option, such a host is kept and nothing pauses.
 
+A second model checked this proof. A host that froze itself when it lost all its peers would stay in step, but it would also stay frozen when the others have really died.
+
 **Test.** `TestAHostThatIsDroppedOnSilenceReturnsInStep` in the simulator is expected to fail.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/hostapi"
@@ -20,9 +21,13 @@ const peersTimeout = 400 * time.Millisecond
 // guardConnections keeps the kernel from timing out members' connections in a pause.
 func (k *Keeper) guardConnections() error {
 	guard := tcptimer.Guard{Clock: k.config.Page, Members: k.withForks, Peers: fleetPeers{k}, Path: k.config.Dir.Path("tcp-limits"), Log: slog.Default()}
-	guard.Scanned = k.config.GuardWorked
+	guard.Scanned, guard.IsGo = k.config.GuardWorked, k.isGo
 	guard.Run(k.config.Ctx)
 	return nil
+}
+
+func (k *Keeper) isGo(id proc.ID) bool {
+	return k.config.Members.Find(func(m *members.Member) bool { return m.ID == id && !m.NotGo }) != nil
 }
 
 // withForks lists the members and their forks.

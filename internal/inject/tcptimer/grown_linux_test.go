@@ -1,9 +1,11 @@
 package tcptimer
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -98,6 +100,24 @@ func TestASenderKeepsPaceWithItsReaderAfterAPause(t *testing.T) {
 }
 
 func TestASenderKeepsPaceWhenAGrownBufferFillsAgain(t *testing.T) {
+	s := newPushedStream(t, 0)
+	g, size := s.pause()
+	s.read(s.sent)
+	must.Succeed(t, g.restore(time.Hour))
+	s.fill()
+	before, scans := s.received(), make(chan struct{}, 1)
+	ctx, stop := context.WithCancel(t.Context())
+	g.Scanned = func(time.Duration) { stop(); scans <- struct{}{} }
+	var running sync.WaitGroup
+	running.Go(func() { g.Run(ctx) })
+	defer running.Wait()
+	defer stop()
+	must.Happen(t, "the guard acts", func() bool { return len(scans) > 0 })
+	s.read(2 * size)
+	must.Happen(t, "the sender has gone on", func() bool { return s.received() > before })
+}
+
+func TestASenderKeepsPaceWhenAGrownBufferFillsAfterItsAgentHasEnded(t *testing.T) {
 	s := newPushedStream(t, 0)
 	g, size := s.pause()
 	s.read(s.sent)

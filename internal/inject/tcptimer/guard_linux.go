@@ -51,6 +51,8 @@ type Guard struct {
 	Clock Clock
 	// Members lists the processes. Run calls it from its own goroutine.
 	Members func() []proc.ID
+	// IsGo, if it is not nil, tells the members that cannot notice a borrowed socket from those that can.
+	IsGo func(proc.ID) bool
 	// Path names a file that tells the next agent what to put back. It should not outlive a boot.
 	Path  string
 	Peers Peers
@@ -61,6 +63,7 @@ type Guard struct {
 	open      recent          // full connections whose peers are members' open sockets
 	warned    recent          // those that Peers.Cramped has been told of
 	debts     map[string]debt // by key
+	grown     map[string]debt // the old clamps of buffers that have drained, but stay grown
 	stood     time.Duration   // for how long the clock has not moved
 	lagBefore *time.Duration  // of the clock as the last tick began, if that was watched to its end
 	reported  string
@@ -82,9 +85,10 @@ func (g *Guard) Run(ctx context.Context) {
 	real := g.Clock.Real()
 	fleet, _ := g.Clock.Now()
 	wasSlow, wasStill, resumed, nextScan := false, false, fleet, real
+	nextRefill := real
 	owesRoom := false // the clock has lost time in or since the tick of the last scan
 	for {
-		if len(g.debts) == 0 && g.sleepWhileFree(ctx) {
+		if len(g.debts)+len(g.grown) == 0 && g.sleepWhileFree(ctx) {
 			real = g.Clock.Real()
 			fleet, _ = g.Clock.Now()
 		}
@@ -108,6 +112,10 @@ func (g *Guard) Run(ctx context.Context) {
 		wasSlow, wasStill = slow, still
 		if slowed || stopped {
 			clear(g.open) // peers may have closed while the fleet ran
+		}
+		if len(g.grown) > 0 && !slow && !hasLost && real >= nextRefill {
+			g.findRefilled()
+			nextRefill = real + max(int64(refillGap), slowedScanShare*(g.Clock.Real()-real))
 		}
 		owesRoom = owesRoom || slow || hasLost
 		if hasWork := owesRoom || len(g.debts) > 0; !hasWork || real < nextScan && !stopped {
@@ -191,8 +199,10 @@ func endsOf(s socket) proc.Ends { return proc.Ends{Local: s.Local(), Remote: s.R
 func (g *Guard) survey() (pressures []pressure, queues map[uint64]queue, err error) {
 	queues = map[uint64]queue{}
 	full := map[proc.Ends]bool{}
-	for _, id := range g.Members() {
-		err = errors.Join(err, eachLimit(id, anySocket, func(s socket, l limit, key string, value int) {
+	members := g.Members()
+	borrowable := g.borrowable(members)
+	for _, id := range members {
+		err = errors.Join(err, eachLimit(id, borrowable(id), func(s socket, l limit, key string, value int) {
 			if _, known := queues[s.Cookie]; !known && s.State == unix.BPF_TCP_LISTEN && s.Unacked > 0 {
 				queues[s.Cookie] = queueOf(id, s)
 			}
@@ -214,9 +224,9 @@ func (g *Guard) survey() (pressures []pressure, queues map[uint64]queue, err err
 func (g *Guard) relax(wanted func(limit) bool) error {
 	pressures, queues, err := g.survey()
 	pressures = slices.DeleteFunc(pressures, func(p pressure) bool { return !wanted(p.limit) })
-	changed, pressed := false, map[proc.ID]bool{}
+	changed, pressed, inodes := false, map[proc.ID]bool{}, map[uint64]bool{}
 	for _, p := range pressures {
-		pressed[p.Process] = true
+		pressed[p.Process], inodes[p.Inode] = true, true
 		if d, owed := g.debts[p.key]; !owed || !p.limit.isRelaxed(p.Value, d.Value) {
 			g.debts[p.key], changed = p.debt, true
 		}
@@ -226,7 +236,8 @@ func (g *Guard) relax(wanted func(limit) bool) error {
 	}
 	cramped := map[proc.ID][]Full{}
 	for id := range pressed {
-		err = errors.Join(err, eachLimit(id, anySocket, g.relaxOwed))
+		mayNotice := g.mayNotice(id)
+		err = errors.Join(err, eachLimit(id, func(inode uint64) bool { return inodes[inode] || !mayNotice }, g.relaxOwed))
 		cramped[id] = g.stillFull(id)
 	}
 	for _, q := range queues {
@@ -305,6 +316,7 @@ func (g *Guard) restore(since time.Duration) (err error) {
 				waiting[key] = d
 			case l.reversed:
 				_ = l.set(s, l.relaxed)
+				g.noteDrained(s, key, d)
 			case !l.isRelaxed(value, d.Value): // the service has set it since
 			case l.pressing(s, d.Value) && since < l.grace(d.Value):
 				waiting[key] = d

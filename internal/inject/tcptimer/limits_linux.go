@@ -57,6 +57,7 @@ const (
 	receiveLock = 2
 
 	receiveMark  = "receive mark"
+	clampLimit   = "window clamp"
 	queuedBuffer = "queued buffer"
 )
 
@@ -114,7 +115,7 @@ var limits = map[string]limit{
 	},
 	// A full buffer's window opens again only once a sixteenth of it has been read, or half of this. So a grown
 	// one keeps its old clamp while it is full, or a slow reader would leave its sender waiting far longer than before.
-	"window clamp": {
+	clampLimit: {
 		pressing: func(s socket, clamp int) bool { return clamp < mostUnsent && isFull(s, 2*clamp) },
 		get:      windowClamp,
 		set:      setOption(unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP),

@@ -18,7 +18,7 @@ type listed struct {
 	isNameless    bool // it has no descriptor: it has been closed, or has yet to be accepted
 	info          unix.TCPInfo
 	local, remote netip.AddrPort
-	cookie        uint64
+	cookie, inode uint64
 	used, size    uint32 // of its receive buffer
 	unsent        uint32 // bytes that its peer has yet to acknowledge
 }
@@ -62,7 +62,7 @@ func eachListed(id proc.ID, family uint8, states uint32, port uint16, visit func
 		return dumpSockets(request, func(reply diagReply, attributes []byte) {
 			memory := attribute[[2]uint32](attributes, diagMemory)
 			visit(listed{
-				isNameless: reply.Inode == 0, info: attribute[unix.TCPInfo](attributes, diagInfo), cookie: reply.Cookie,
+				isNameless: reply.Inode == 0, info: attribute[unix.TCPInfo](attributes, diagInfo), cookie: reply.Cookie, inode: uint64(reply.Inode),
 				local: reply.end(0, family), remote: reply.end(1, family), used: memory[0], size: memory[1], unsent: reply.Unsent,
 			})
 		})
