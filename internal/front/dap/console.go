@@ -3,6 +3,7 @@ package dap
 import (
 	"context"
 	"go/parser"
+	"slices"
 	"strings"
 
 	protocol "github.com/google/go-dap"
@@ -53,10 +54,16 @@ func (a *adapter) isCommand(ctx context.Context, line string, scope api.Scope) b
 		return false
 	}
 	_, err := parser.ParseExpr(line)
-	if err == nil && a.stop != nil {
-		_, err = api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: scope, Expr: words[0]})
+	return err != nil || a.stop == nil || !a.isVariable(ctx, words[0], scope)
+}
+
+// isVariable also finds one that has no value just now.
+func (a *adapter) isVariable(ctx context.Context, name string, scope api.Scope) bool {
+	if _, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: scope, Expr: name}); err == nil {
+		return true
 	}
-	return err != nil || a.stop == nil
+	locals, _ := api.GetLocals.Call(ctx, a.session.Client, api.LocalsRequest{Scope: scope}) // commands must work where no frame can be read
+	return slices.ContainsFunc(locals.Variables, func(v api.Variable) bool { return v.Name == name })
 }
 
 // runCommand runs one of the prompt's commands. The editor follows it to another hit, or to another process's goroutines.

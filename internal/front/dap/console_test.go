@@ -1,0 +1,37 @@
+package dap
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"net"
+	"net/http"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/front/client"
+)
+
+func TestAVariableWithNoValueStillWinsOverACommand(t *testing.T) {
+	mux, anyone := http.NewServeMux(), func(r *http.Request) (context.Context, error) { return r.Context(), nil }
+	api.Eval.Handle(mux, 1<<10, anyone, func(context.Context, api.EvalRequest) (api.Variable, error) {
+		return api.Variable{}, rpc.Errorf(rpc.Failed, "it has no value")
+	})
+	api.GetLocals.Handle(mux, 1<<10, anyone, func(context.Context, api.LocalsRequest) (api.VariableList, error) {
+		return api.VariableList{Variables: []api.Variable{{Name: "next", Unavailable: true}}}, nil
+	})
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	identity := must.Get(rpc.NewIdentity(must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
+	go func() { _ = rpc.Serve(t.Context(), listener, identity, mux) }() // it ends with the test
+	fleet := rpc.NewGroupClient([]string{listener.Addr().String()}, nil, identity.Fingerprint, "open", func([]string) {})
+	defer fleet.Close()
+	a := &adapter{session: &client.Session{Client: fleet}, stop: &stop{}}
+	for line, want := range map[string]bool{"next": false, "step": true, "next 2": true} {
+		if got := a.isCommand(t.Context(), line, api.Scope{}); got != want {
+			t.Errorf("whether %q is a command: %v", line, got)
+		}
+	}
+}

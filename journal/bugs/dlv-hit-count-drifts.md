@@ -1,0 +1,7 @@
+# A hit count that is added to a used tracepoint drifts
+
+- **Found by** a model tester of the clients' fixes.
+- **Showed:** After one stop, `on 2 trace` and `cond -hitcount 2 % 4` traced passes 4, 13 and 17.
+- **Cause:** The fleet counts a new breakpoint from zero, so `lull dlv` sets one for the next hit only, and the following one at the client's `continue`. A tracepoint stops nobody, so the passes in between are not counted.
+- **Fix:** None has been tried. A breakpoint would need a count to start from.
+- **Test:** None.
