@@ -19,10 +19,16 @@ const diskPeriod = 2 * electionTimeout
 // A diskWatch counts the writes that are overdue.
 type diskWatch struct{ overdue atomic.Int32 }
 
-// probeDisk has Raft write if a file of its own is slow to, so that a leader falls silent though only snapshots or binaries wait for its disk.
+// probes has, in a log, what probeDisk writes.
+var probes = store.Table[bool]("disk-probe")
+
+// probeDisk writes to the log's file if a new file is slow to sync, so that a leader falls silent though only snapshots or binaries wait for its disk.
+// It adds no entry, since every member would have to store and apply that, just when disks are slow.
 func (t *Term) probeDisk() {
 	for notify.Sleep(t.Ctx, diskPeriod); t.Ctx.Err() == nil; notify.Sleep(t.Ctx, diskPeriod) {
-		slow := time.AfterFunc(electionTimeout, func() { _ = t.propose(nil) }) // it fails only with the term
+		slow := time.AfterFunc(electionTimeout, func() {
+			_ = t.member.write(t.member.log.Load().db, func(tx *store.Tx) { probes.Put(tx, "written", true) }) // it fails only with the member
+		})
 		if draft, err := statefile.Begin(filepath.Dir(t.DB.Path())); err == nil {
 			_, _ = draft.Write([]byte{0}) // a full disk shows in lackOfRoom
 			_ = errors.Join(draft.Sync(), draft.Close())

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -15,15 +16,18 @@ const leaseLimit = stallLimit
 
 // A leaseSetter gives Raft a lease that is longer than its followers' time-out. NewRaft refuses such a configuration, for the sake of
 // programs that read under the lease. But it reads its stable store between checking the configuration and copying it.
-// TestALeaderOutlastsAShortSilence fails if a later version does not.
+//
+// Raft uses the lease only to decide when a leader that hears nobody steps down. Commits and Verify need a majority whatever it is.
+// TestNoAnswerRestsOnTheLease shows that with an endless lease, and fails if a later version of Raft does not take the lease up.
 type leaseSetter struct {
 	raft.StableStore
 	config *raft.Config
+	lease  time.Duration
 	once   sync.Once
 }
 
 func (s *leaseSetter) GetUint64(key []byte) (uint64, error) {
-	s.once.Do(func() { s.config.LeaderLeaseTimeout = leaseLimit })
+	s.once.Do(func() { s.config.LeaderLeaseTimeout = s.lease })
 	return s.StableStore.GetUint64(key)
 }
 

@@ -19,14 +19,6 @@ var (
 	// logHeads has each entry's term, kind and size, which are read far more often than its data.
 	logHeads = store.Log[head]("raft-heads")
 	logSize  = store.Table[int]("raft-size")
-	votes    = store.Table[[]byte]("raft-votes")
-)
-
-// Raft's own keys in its stable store, which it does not export.
-const (
-	currentTermKey = "CurrentTerm"
-	voteTermKey    = "LastVoteTerm"
-	voteKey        = "LastVoteCand"
 )
 
 type head struct {
@@ -48,6 +40,8 @@ type logStore struct {
 	// Raft stores a term before it takes it up, so its term cannot pass highestTerm while raising is held for reading.
 	raising     sync.RWMutex
 	highestTerm atomic.Uint64
+
+	ballot ballot
 }
 
 // openLog makes the member one of a group.
@@ -154,7 +148,9 @@ func (l *logStore) GetLog(index uint64, entry *raft.Log) error {
 func (l *logStore) StoreLog(entry *raft.Log) error { return l.StoreLogs([]*raft.Log{entry}) }
 
 func (l *logStore) StoreLogs(entries []*raft.Log) error {
+	release := l.releaseTerms()
 	return l.member.write(l.db, func(tx *store.Tx) {
+		release(tx)
 		size := logSize.At(tx, "bytes")
 		for _, entry := range entries {
 			h := head{entry.Term, entry.Type, len(entry.Data) + entryOverhead}
@@ -194,52 +190,11 @@ func (l *logStore) DeleteRange(from, through uint64) error {
 	})
 }
 
-func (l *logStore) Set(key, value []byte) error {
-	_ = l.member.write(l.db, func(tx *store.Tx) { votes.Put(tx, string(key), value) }) // see logStore
-	return nil
-}
-
-func (l *logStore) Get(key []byte) (value []byte, err error) {
-	err = l.view(func(tx *store.Tx) { value = votes.At(tx, string(key)) })
-	return value, err
-}
-
-func (l *logStore) SetUint64(key []byte, value uint64) error {
-	if string(key) == currentTermKey && value > l.highestTerm.Load() {
-		l.raising.Lock()
-		l.highestTerm.Store(value)
-		l.raising.Unlock()
-	}
-	return l.Set(key, []byte(store.Key(value)))
-}
-
-func (l *logStore) GetUint64(key []byte) (value uint64, err error) {
-	err = l.view(func(tx *store.Tx) { value = numberAt(tx, string(key)) })
-	return value, err
-}
-
-func numberAt(tx *store.Tx, key string) uint64 {
-	value, found := votes.Get(tx, key)
-	if !found {
-		return 0
-	}
-	return store.Number(string(value))
-}
-
-// abstain takes up a term, and spends this member's vote in it on nobody.
-func (l *logStore) abstain(term uint64) {
-	_ = l.member.write(l.db, func(tx *store.Tx) { // see logStore
-		votes.Put(tx, currentTermKey, []byte(store.Key(term)))
-		votes.Put(tx, voteTermKey, []byte(store.Key(term)))
-		votes.Put(tx, voteKey, []byte("nobody"))
-	})
-}
-
 // standing reads what the gate asks of a member.
 func (l *logStore) standing(at position) (s standing, err error) {
 	s = standing{Last: at.entryID, Applied: at.Index, Members: addresses(at.Members), Voters: voters(at.Members)}
 	err = l.view(func(tx *store.Tx) {
-		s.Term = max(at.Term, numberAt(tx, currentTermKey))
+		s.Term = max(at.Term, cmp.Or(l.highestTerm.Load(), storedTerm(tx))) // it has done nothing in a term that is only reserved
 		for index, h := range logHeads.After(tx, at.Index) {
 			s.Last = entryID{h.Term, index}
 			if h.Type == raft.LogConfiguration {

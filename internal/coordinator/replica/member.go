@@ -61,6 +61,8 @@ type Config struct {
 	CheckRoom func() error
 	// LogBytes is how much of the log is kept once it has been applied. Zero is the default.
 	LogBytes int
+
+	lease time.Duration // zero is leaseLimit
 }
 
 // A Member is one coordinator's part in the group. It is safe for concurrent use.
@@ -226,7 +228,7 @@ func (m *Member) startRaft(passed verdict) (*running, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Raft, err = raft.NewRaft(config, m.state, cached, &leaseSetter{StableStore: log, config: config}, snapshots{m}, r.transport)
+	r.Raft, err = raft.NewRaft(config, m.state, cached, &leaseSetter{StableStore: log, config: config, lease: cmp.Or(m.config.lease, leaseLimit)}, snapshots{m}, r.transport)
 	if err != nil {
 		return nil, fmt.Errorf("cannot start the replicated log: %w", err)
 	}

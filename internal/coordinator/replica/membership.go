@@ -141,9 +141,15 @@ func (m *Member) refuseFourth(members []string) error {
 func (t *Term) watchMembers() {
 	m := t.member
 	lastHeard, lastCompany := map[string]time.Time{}, time.Now()
+	// Under steady load a slower member is always an entry behind, so one that is joining must only reach a recent index.
+	var recent uint64
+	var recentAt time.Time
 	m.setAnswers(nil)
 	for ; t.Ctx.Err() == nil; notify.SleepToBeat(t.Ctx, pollPeriod) {
 		members, wanted := m.configuration(), m.state.position().Index
+		if time.Since(recentAt) > joinLimit {
+			recent, recentAt = wanted, time.Now()
+		}
 		answers := m.poll(t.Ctx, m.expected())
 		absent, isFull := m.absent(), len(voters(members)) == MaxMembers
 		if _, isBack := answers[absent]; isFull {
@@ -165,14 +171,15 @@ func (t *Term) watchMembers() {
 			if answered || address == m.config.Address || lastHeard[address].IsZero() {
 				lastHeard[address] = time.Now()
 			}
-			a.Running = a.Running && a.Last.Index >= wanted && a.Applied >= m.state.position().MembersIndex
+			keepsUp := a.Running && a.Last.Index >= recent && a.Applied >= m.state.position().MembersIndex
+			a.Running = keepsUp && a.Last.Index >= wanted
 			answers[address] = a
 			switch {
 			case isFull && time.Since(lastHeard[address]) > absenceLimit:
 				_ = t.excuse(address) // or else after another absenceLimit
 				delete(lastHeard, address)
 			case server.Suffrage == raft.Voter:
-			case a.Running:
+			case keepsUp:
 				slog.Info("a coordinator has caught up, and votes", "address", address)
 				_ = t.change(func() raft.Future { return t.raft.AddVoter(server.ID, server.Address, 0, 0) }) // it fails only with the term
 			case time.Since(lastHeard[address]) > joinLimit:
@@ -209,8 +216,6 @@ func (t *Term) Coordinators(ctx context.Context) (all []api.Coordinator) {
 	m.mu.Lock()
 	voting = slices.DeleteFunc(voting, func(address string) bool { return !m.answers[address].Running })
 	m.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, electionTimeout/2)
-	defer cancel()
 	answers := m.poll(ctx, voting)
 	for _, address := range m.expected() {
 		leads, a := address == m.config.Address, answers[address]
