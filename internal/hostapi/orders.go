@@ -58,6 +58,15 @@ type Intent struct {
 	Wait time.Duration `json:"wait,omitempty"`
 	// Spent says that it has had all its hits, and is only Disabled in case one of their snapshots is lost before it is stored.
 	Spent bool `json:"spent,omitempty"`
+	// StaysDisabled says that its owner had disabled it before it was Spent.
+	StaysDisabled bool `json:"stays_disabled,omitempty"`
+}
+
+// WithSpent puts a breakpoint aside, or brings it back as its owner left it.
+func (i Intent) WithSpent(isSpent bool) Intent {
+	byOwner := i.Disabled && (!i.Spent || i.StaysDisabled)
+	i.Spent, i.Disabled, i.StaysDisabled = isSpent, isSpent || byOwner, isSpent && byOwner
+	return i
 }
 
 // DefaultSnapshotWait goes with the default tightest timeout, of 100 ms.

@@ -34,7 +34,7 @@ func (c *Service) Change(ctx context.Context, request api.ChangeRequest) (api.Br
 	}
 	c.awaitStops(ctx, intent)
 	version := c.Orders.Change(func(orders *hostapi.Orders) {
-		intent, err = c.ownIntent(ctx, request.ID) // as it is by now
+		intent, err = c.changeable(ctx, request.ID) // as it is by now
 		if err = cmp.Or(err, ctx.Err(), c.Tickets.CheckRevoked(ctx)); err == nil {
 			request.Apply(&intent.BreakpointSpec)
 			intent.Revision = nextRevision(intent)

@@ -127,7 +127,8 @@ func (c *Service) ReviewSnapshot(ctx context.Context, id int, groups []string, s
 }
 
 func (c *Service) addPause(ctx context.Context, id int, intent hostapi.Intent) {
-	intent.Pause, intent.Disabled = true, intent.Disabled && !intent.Spent
+	intent = intent.WithSpent(false)
+	intent.Pause = true
 	defer c.needStops(intent)()
 	c.awaitStops(ctx, intent)
 	version := c.Orders.Change(func(orders *hostapi.Orders) {

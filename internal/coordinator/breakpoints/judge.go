@@ -141,8 +141,8 @@ func (c *Service) ClearFinished() {
 		orders.Intents = orders.Intents.Without(finished...)
 		for id, isSpent := range spent {
 			if intent, stands := orders.Intents.ByID[id]; stands {
-				intent.Spent, intent.Disabled, intent.Revision = isSpent, isSpent, nextRevision(intent)
-				orders.Intents = orders.Intents.With(id, intent)
+				intent.Revision = nextRevision(intent)
+				orders.Intents = orders.Intents.With(id, intent.WithSpent(isSpent))
 			}
 		}
 	})
