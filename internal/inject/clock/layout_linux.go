@@ -67,6 +67,8 @@ type shared struct {
 		slot
 		_ [oneGeneration - unsafe.Sizeof(slot{})]byte
 	}
+
+	outline outline
 }
 
 // A slot holds one curve. Only heldAt, pinned and a pinned holdUntil change while the slot is current.

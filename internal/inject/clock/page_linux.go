@@ -31,7 +31,8 @@ type Page struct {
 
 	mu      sync.Mutex // the slots have one writer
 	pinned  bool
-	past    []point // up to the last write; see At
+	past    []point    // up to the last write; see At
+	slopes  slopeRange // of the outline
 	written notify.Signal
 }
 

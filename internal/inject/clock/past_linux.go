@@ -12,8 +12,8 @@ const keptPoints = 4096
 // A point is what the clock read at a real time. Between two of them it had one rate.
 type point struct{ real, fleet int64 }
 
-// At returns what the clock read at a real time in the past, also if that was under the curve that the last
-// agent left. Before all that it knows of, it takes the rate to have been 1.
+// At returns what the clock read at a real time in the past, also if that was under an earlier agent.
+// Before all that it knows of, it takes the rate to have been 1.
 func (p *Page) At(real int64) (fleet int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -23,6 +23,9 @@ func (p *Page) At(real int64) (fleet int64) {
 		control := atomic.LoadUint64(&p.mem.control)
 		value, _ := p.valueAt(control, now)
 		points = p.appendPoints(slices.Clone(points[max(len(points)-1, 0):]), control, point{now, value})
+	}
+	if real < points[0].real {
+		points = p.mem.outline.upTo(points[0])
 	}
 	next, _ := slices.BinarySearchFunc(points, real, func(a point, real int64) int { return cmp.Compare(a.real, real) })
 	if next == 0 || next == len(points) {
@@ -38,7 +41,11 @@ func (p *Page) remember(control uint64, left point) {
 	if len(p.past) >= 2*keptPoints {
 		p.past = slices.Delete(p.past, 0, keptPoints)
 	}
+	had := len(p.past)
 	p.past = p.appendPoints(p.past, control, left)
+	for _, added := range p.past[had:] {
+		p.mem.outline.add(added, &p.slopes)
+	}
 }
 
 // appendPoints adds those at which a slot has changed its rate since the last, and then the end.

@@ -51,7 +51,7 @@ func (p *Page) Set(fleet int64) {
 	_ = s.fill(Curve{Segments: []Segment{{real, fleet, 1}}}, real, fleet) // this curve is valid
 	s.heldAt, s.pinned, p.mem.mayPin = unrecorded(control), 0, 1
 	atomic.StoreUint64(&p.mem.control, control)
-	p.past = nil
+	p.past, p.mem.outline.added = nil, 0
 }
 
 // Update replaces the clock's future. A hold stays, until the new HoldUntil. A
