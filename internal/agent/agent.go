@@ -223,7 +223,7 @@ func (a *agent) openPasses() error {
 		Last: a.losses.LastBacklog(losses.Unread), Tested: func(breakpoint int) { a.counts.Recheck(breakpoint) },
 	})
 	a.counts = counts.New(counts.Config{
-		Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,
+		Dir: a.dir, Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,
 		Unread: a.hits.unread.HasUncounted, Parked: a.parked.HasAt, Now: a.page.Real, Losses: a.losses, Busy: a.governor.Busy,
 		Untested: a.hits.unread.Untested, FleetTime: a.fleetNow,
 	})

@@ -68,6 +68,10 @@ func (a *hitService) retainPlace(p *place) (stored func()) {
 
 // retainAgain takes up a pass that an earlier agent stored, and reports false if this disk lacks it.
 func (a *hitService) retainAgain(t *parked.Thread) bool {
+	if a.losses.HasDeparted(t.Member.Incarnation, t.Seq) {
+		a.settle(t.Member, t.Hit)
+		return true
+	}
 	id := hitID(t.Member, t.Hit)
 	p := &place{Thread: t, id: id}
 	if a.unread.Has(id) {
@@ -193,25 +197,29 @@ func sortOutOldest(places []*place, head uint64) int {
 // free settles the first of one ring's places, and goes on for as long as they are safe. It returns the rest. The caller has the lock.
 func (a *hitService) free(places []*place, atLeast int) []*place {
 	r := &a.retained
-	var unsent []losses.UnsentHit
+	var departure losses.Departure
 	freed := 0
 	for ; freed < len(places); freed++ {
 		p := places[freed]
 		isUnsent := r.delivered[p.write.Last.Run] < p.write.Last.Number
-		if freed >= atLeast && (isUnsent || p.queue != "" && p.waits()) {
-			break
+		if isUnsent || p.queue != "" && p.waits() {
+			if freed >= atLeast {
+				break
+			}
+			departure.Incarnation, departure.Unsafe = p.Member.Incarnation, append(departure.Unsafe, p.Seq)
 		}
 		if isUnsent {
-			unsent = append(unsent, losses.UnsentHit{Breakpoint: int(p.Breakpoint), Write: p.write})
+			departure.Unsent = append(departure.Unsent, losses.UnsentHit{Breakpoint: int(p.Breakpoint), Write: p.write})
 		}
-	}
-	a.losses.NoteUnsent(unsent)
-	for _, p := range places[:freed] {
 		if p.queue != "" {
-			a.losses.InRing(p.queue, int(p.Breakpoint), -1)
+			departure.Queued = append(departure.Queued, losses.QueuedPass{Queue: p.queue, Breakpoint: int(p.Breakpoint)})
 		}
-		delete(r.byID, p.id)
-		a.settle(p.Member, p.Hit)
 	}
+	a.losses.Depart(departure, func() {
+		for _, p := range places[:freed] {
+			delete(r.byID, p.id)
+			a.settle(p.Member, p.Hit)
+		}
+	})
 	return places[freed:]
 }

@@ -13,12 +13,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/agent/losses"
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/outbox"
 	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hitcount"
-	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -53,6 +53,7 @@ type Orders interface {
 
 // Config is what a Table needs of the agent.
 type Config struct {
+	Dir      members.RunDir
 	Counters *trap.Counters
 	Orders   Orders
 	Outbox   *outbox.Outbox
@@ -149,6 +150,7 @@ func (t *Table) get(spec Spec) (*count, error) {
 		Spec: spec, Counter: counter, test: test, account: hitcount.Open(counter.Counter, test),
 		table: t, wake: make(chan struct{}, 1), pasts: map[uint64]*hitcount.Past{}, offers: map[string]offer{},
 	}
+	c.loadUnstored()
 	t.counts[spec.Breakpoint] = c
 	t.changed.Broadcast()
 	return c, nil
@@ -194,6 +196,7 @@ func (t *Table) Follow() {
 			delete(t.counts, id)
 			t.changed.Broadcast()
 			t.config.Counters.Free(c.Key)
+			c.removeUnstored()
 		}
 	}
 }
@@ -255,16 +258,19 @@ func (c *count) request() hostapi.CountRequest {
 
 // call sends a request, and takes in its answer.
 func (c *count) call(ctx context.Context, client *rpc.Client, request hostapi.CountRequest) error {
+	if len(request.Passes) > 0 {
+		c.table.config.Losses.NoteOffer(c.Breakpoint)
+	}
 	reply, err := hostapi.Count.Call(ctx, client, request)
 	if err != nil {
 		return err
 	}
+	c.noteUnstored(request, reply) // before a ruling lets its hit into the log
 	c.mu.Lock()
 	for id, said := range reply.Rulings { // first, since the spans call these hits misses
 		c.rulings.put(id, ruling{said, reply.Unstored})
 	}
 	c.mu.Unlock()
-	c.noteUnstored(request, reply)
 	c.account.Apply(reply.Spans)
 	// An answer that leaves passes waiting for their records says nothing of a stall.
 	if r := request.Report; reply.Stalled || len(request.Passes) > 0 || c.account.Report().Limit >= r.Wanted {
@@ -275,19 +281,6 @@ func (c *count) call(ctx context.Context, client *rpc.Client, request hostapi.Co
 		return errStalled
 	}
 	return nil
-}
-
-// noteUnstored keeps the hits that the coordinator has only in its memory, until it has stored a write.
-func (c *count) noteUnstored(request hostapi.CountRequest, reply hostapi.CountReply) {
-	if !reply.Unstored && !reply.Stalled {
-		c.unstored = nil
-	}
-	for _, p := range request.Passes {
-		if said := reply.Rulings[p.Record.ID]; said.Met && reply.Unstored && c.Times > 0 {
-			c.unstored = append(c.unstored, hostapi.HitRecord{Hit: p.Record.Hit, Judgement: hitlog.Judgement{Verdict: hitlog.Met, Pass: int(said.Number)}})
-			c.unstored[len(c.unstored)-1].Message = ""
-		}
-	}
 }
 
 var errStalled = errors.New("the count is stalled")

@@ -21,6 +21,10 @@ const Uncounted, Unread = "uncounted", "unread"
 func (l *Table) InRing(queue string, breakpoint, sign int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.addInRing(queue, breakpoint, sign)
+}
+
+func (l *Table) addInRing(queue string, breakpoint, sign int) {
 	inRings := l.counts.InRings[queue]
 	inRings[breakpoint] += sign
 	if inRings[breakpoint] == 0 {
@@ -38,15 +42,53 @@ func (l *Table) NoteBacklog(queue string, now Backlog) {
 		return
 	}
 	if now.Stored < was.Stored {
-		for breakpoint, waiting := range was.Waiting {
-			lost := min(waiting, int(was.Stored-now.Stored)) - l.comeAgain[queue][breakpoint]
-			if lost > 0 {
-				l.chargeLost(breakpoint, Source{}, lost, api.WaitedOnLostDisk)
-			}
-		}
+		l.chargeLostBacklog(queue, was, now)
+	}
+	if queue == Uncounted {
+		maps.DeleteFunc(l.counts.Offered, func(breakpoint int, _ bool) bool { return now.Waiting[breakpoint] == 0 })
 	}
 	l.counts.Backlogs[queue] = Backlog{now.Stored, maps.Clone(now.Waiting), maps.Clone(now.Oldest)}
-	l.saveSoon()
+	if l.saveSoon(); now.Stored < was.Stored {
+		l.saveNow() // the disk's total is about to be raised, and the next agent could then not tell that it is old
+	}
+}
+
+func (b Backlog) length() (passes int) {
+	for _, waiting := range b.Waiting {
+		passes += waiting
+	}
+	return passes
+}
+
+func (l *Table) chargeLostBacklog(queue string, was, now Backlog) {
+	joined := int(was.Stored - now.Stored)
+	noneLeft := was.length()-now.length() == joined // so all that the old disk has were still waiting
+	for breakpoint, waiting := range was.Waiting {
+		lost, reason := min(waiting, joined), api.WaitedOnLostDisk
+		if noneLeft {
+			lost = waiting - now.Waiting[breakpoint]
+		}
+		if lost > waiting-now.Waiting[breakpoint] || queue == Uncounted && l.counts.Offered[breakpoint] {
+			reason = api.AtMostOnLostDisk
+		}
+		if lost -= l.comeAgain[queue][breakpoint]; lost > 0 {
+			l.chargeLost(breakpoint, Source{}, lost, reason)
+		}
+	}
+}
+
+// NoteOffer comes before a breakpoint's passes go to be numbered. The coordinator then lists some that still wait here.
+func (l *Table) NoteOffer(breakpoint int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	waiting := l.counts.Backlogs[Uncounted].Waiting[breakpoint]
+	if waiting == 0 {
+		return
+	}
+	l.counts.Offered[breakpoint] = true
+	if waiting > l.counts.InRings[Uncounted][breakpoint] { // or else none would count as lost
+		l.saveNow()
+	}
 }
 
 // LastBacklog returns what NoteBacklog was last told in this boot.

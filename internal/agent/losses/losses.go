@@ -56,7 +56,9 @@ type lossCounts struct {
 	Backlogs map[string]Backlog     `json:"backlogs"`
 	InRings  map[string]map[int]int `json:"also_in_rings"` // by queue and breakpoint, the passes that their rings have too
 
-	Unsent []unsentHits `json:"unsent,omitempty"`
+	Unsent   []unsentHits        `json:"unsent,omitempty"`
+	Offered  map[int]bool        `json:"offered,omitempty"`  // see NoteOffer
+	Departed map[uint64][]uint64 `json:"departed,omitempty"` // by process, the places that Depart may not have freed
 
 	Runs    []*Run                            `json:"runs,omitempty"`
 	LastRun uint64                            `json:"last_run,omitempty"`
@@ -68,6 +70,7 @@ func Open(dir members.RunDir, orders hostapi.Orders, tell func(), fleetTime func
 	l := &Table{dir: dir, tell: tell, fleetTime: fleetTime, copies: map[int]int{}, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
 	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
 	l.counts.Backlogs, l.counts.InRuns, l.openRuns = map[string]Backlog{}, map[uint64]map[int]unlistedCounts{}, map[runKey]*Run{}
+	l.counts.Offered, l.counts.Departed = map[int]bool{}, map[uint64][]uint64{}
 	if err := members.ReadJSON(dir.LossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -158,6 +161,13 @@ func (l *Table) saveSoon() {
 	}
 }
 
+// saveNow needs the lock.
+func (l *Table) saveNow() {
+	if members.WriteJSON(l.dir.LossesFile(), l.counts) != nil {
+		l.saveSoon() // which reports it
+	}
+}
+
 // Flush saves what has been counted, before the agent ends.
 func (l *Table) Flush() {
 	l.mu.Lock()
@@ -183,6 +193,7 @@ func (l *Table) write() (news bool) {
 	}
 	maps.DeleteFunc(l.counts.ByRing, func(incarnation uint64, _ map[int]uint64) bool { return ended(incarnation) })
 	maps.DeleteFunc(l.counts.ByStub, func(incarnation uint64, _ map[int]faultCounts) bool { return ended(incarnation) })
+	maps.DeleteFunc(l.counts.Departed, func(incarnation uint64, _ []uint64) bool { return ended(incarnation) })
 	maps.DeleteFunc(l.counts.InRuns, func(incarnation uint64, _ map[int]unlistedCounts) bool { return ended(incarnation) })
 	if err := members.WriteJSON(l.dir.LossesFile(), l.counts); err != nil {
 		slog.Warn("cannot save the counts of skipped passes, so a restart would lower them", "error", err)

@@ -3,7 +3,6 @@ package losses
 import (
 	"slices"
 
-	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hitlog"
 )
@@ -31,13 +30,18 @@ type unsentHits struct {
 	ours bool // this agent noted them, so its disk has them
 }
 
-// NoteUnsent records hits before they leave their rings.
+// NoteUnsent records hits that have left their rings.
 func (l *Table) NoteUnsent(hits []UnsentHit) {
 	if len(hits) == 0 {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.addUnsent(hits)
+	l.saveNow()
+}
+
+func (l *Table) addUnsent(hits []UnsentHit) {
 	for _, hit := range hits {
 		all := l.counts.Unsent
 		i := len(all) - 1
@@ -47,9 +51,6 @@ func (l *Table) NoteUnsent(hits []UnsentHit) {
 		sum := &l.counts.Unsent[i]
 		sum.First, sum.Last.Number = min(sum.First, hit.Write.First), max(sum.Last.Number, hit.Write.Last.Number)
 		sum.Hits[hit.Breakpoint]++
-	}
-	if members.WriteJSON(l.dir.LossesFile(), l.counts) != nil {
-		l.saveSoon() // which reports it
 	}
 }
 

@@ -85,7 +85,7 @@ func Open(db *store.DB, lost *losses.Table) (o *Outbox, err error) {
 	o.dropped.unsaved = map[string]trace{}
 	o.lastUnread, o.unsent = map[int]time.Time{}, map[int]uint64{}
 	o.fleet, err = logNames.Load(db, "fleet")
-	o.noteBacklog()
+	o.resumeBacklog()
 	return o, errors.Join(err, o.queueStandIns())
 }
 

@@ -89,6 +89,17 @@ func (r *waitingRoom) leave(pass *hostapi.HitRecord) {
 	}
 }
 
+// resumeBacklog is the first noteBacklog. An old or empty disk then counts on from the last agent's total,
+// or else the loss of that disk in turn could go unnoticed.
+func (o *Outbox) resumeBacklog() {
+	last := o.losses.LastBacklog(losses.Uncounted).Stored
+	if o.noteBacklog(); o.losses.LastBacklog(losses.Uncounted).Stored >= last {
+		return
+	}
+	_ = o.db.Update(func(tx *store.Tx) { editRoom(tx, func(room *waitingRoom) { room.Stored = last }) }) // the database reports its own trouble
+	o.noteBacklog()
+}
+
 // noteBacklog follows each change of the passes that wait.
 func (o *Outbox) noteBacklog() {
 	o.noting.Lock()
