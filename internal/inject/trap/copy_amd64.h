@@ -24,6 +24,30 @@ takeSlot:
 	JNZ   takeSlot
 	CMPB  frame_keepsCopies(BP), $0
 	JNE   copied
+
+	// A place that has half of the copies gives up one of its own, or else a flood would push out a quiet place's.
+	// DI counts those, R8 is the first from the oldest on, and CX goes back to the oldest.
+	MOVB  $1, frame_copying(BP)
+	MOVL  $TAKING, R14
+	XORL  DI, DI
+	MOVL  $const_copySlots, CX
+
+countOwnCopies:
+	LEAL  -1(DX)(CX*1), AX
+	ANDL  $(const_copySlots-1), AX
+	IMUL3Q $threadCopy__size, AX, R15
+	ADDQ  header_scratch(R12), R15
+	MOVQ  (scratch_copies+copyHead_context+const_contextPC)(R15), R15
+	CMPQ  R15, const_contextPC(BX)
+	JNE   countedCopy
+	INCL  DI
+	MOVL  AX, R8
+
+countedCopy:
+	DECL  CX
+	JNZ   countOwnCopies
+	CMPL  DI, $(const_copySlots-const_quietSlots)
+	CMOVLCC R8, DX
 	ANDL  $(const_copySlots-1), DX
 	MOVL  SI, header_unread(R12)(DX*4)
 
