@@ -23,7 +23,7 @@ const keeperName = "Probes"
 // A Keeper answers probes for one agent after another.
 type Keeper struct {
 	ctx      context.Context
-	releases sync.Map // by proc.ID, what Set.Answer returned for each living service
+	releases sync.Map // by Request.key, what Set.Answer returned for each living service
 }
 
 // NewKeeper returns one that lasts until ctx ends.
@@ -45,11 +45,14 @@ type Request struct {
 	Runs    bool   // or else it counts as paused, until a request says otherwise
 }
 
+// key tells apart the runs of a process that execs `lull run` again.
+func (r Request) key() string { return fmt.Sprint(r.Service.Pid, r.Service.Start, r.Probes) }
+
 type keeperCalls struct{ k *Keeper }
 
 // Answer fails with an error, unless the cause is that a port is taken. It then gives the cause in taken.
 func (c keeperCalls) Answer(r Request, taken *string) error {
-	release, isKnown := c.k.releases.Load(r.Service)
+	release, isKnown := c.k.releases.Load(r.key())
 	if isKnown {
 		if r.Runs {
 			release.(func())()
@@ -75,9 +78,15 @@ func (k *Keeper) add(r Request) error {
 	} else if release, err = set.Answer(r.Service, r.Probes); err != nil {
 		return errors.Join(err, page.Close())
 	}
-	k.releases.Store(r.Service, release)
+	k.releases.Store(r.key(), release)
+	if err := remember(r); err != nil {
+		slog.Warn("a service's probes may not outlive this agent", "pid", r.Service.Pid, "error", err)
+	}
 	forget := func() {
-		k.releases.Delete(r.Service)
+		if !r.Service.Alive() {
+			_ = os.Remove(probesFile(r.Dir, r.Service)) // or else it goes with the folder
+		}
+		k.releases.Delete(r.key())
 		_ = page.Close()
 	}
 	if err = proc.Watch(k.ctx, r.Service, forget); err != nil {

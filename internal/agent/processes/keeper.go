@@ -142,9 +142,12 @@ func (k *Keeper) Shut() { k.launcher.Gate.Shut() }
 // Vitals says where others can look for the processes. It is nil at first.
 func (k *Keeper) Vitals() *hostapi.Vitals { return k.vitals.Load() }
 
-// adoptProbes takes over the last agent's probes, which each service remembers.
+// adoptProbes takes over the last agent's probes. If their file is missing, the service may still have them.
 func (k *Keeper) adoptProbes() {
 	for _, m := range k.config.Members.Living() {
+		for _, probes := range probe.Remembered(string(k.config.Dir), m.ID) {
+			k.answerAsRunning(m.ID, probes)
+		}
 		if f, err := k.launcher.Gate.FamilyOf(m.PID); err == nil && f.Root == m.ID {
 			k.answerAsRunning(m.ID, f.Probes)
 		}
