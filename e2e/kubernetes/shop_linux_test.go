@@ -126,7 +126,7 @@ func enrolShop(c cluster) {
 		return fmt.Sprintf("{name: %s, value: 'http://%s/order'}", variable, service)
 	}
 	c.deploy("shop",
-		workload{Name: "pricing", Replicas: 2, Memory: "512Mi", Probe: "grpc: {port: 8081}"},
+		workload{Name: "pricing", Replicas: 2, Probe: "grpc: {port: 8081}"},
 		workload{Name: "api", Replicas: 2, Env: call("NEXT", "pricing"), Probe: httpProbe, Sidecar: true},
 		workload{Name: "front", Replicas: 2, Env: call("NEXT", "api"), Probe: "httpGet: {port: 8443, scheme: HTTPS, path: /healthz}"},
 		workload{Name: "by-tcp", Probe: "tcpSocket: {port: web}"},
@@ -183,10 +183,10 @@ func takeSnapshots(c cluster) {
 		}
 		return b
 	}
-	if snapshot("pricing", "main.price", "item", `"/order"`).Pause {
-		c.Error("a service with memory to spare was not forked")
+	if b := snapshot("pricing", "main.price", "item", `"/order"`); b.Pause {
+		c.Errorf("a service with memory to spare was not forked: %+v", b)
 	}
-	pod := c.start("shop", workload{Name: "heavy", Env: "{name: HEAVY, value: '1'}", Probe: httpProbe})
+	pod := c.start("shop", workload{Name: "heavy", Memory: "128Mi", Env: "{name: HEAVY, value: '1'}", Probe: httpProbe})
 	c.await("the pod to join", func() bool { return c.isMember(pod.Name) })
 	if !snapshot("heavy", "main.restock", "stock[70<<20]", "7").Pause {
 		c.Error("a service with no memory to spare was forked")

@@ -33,7 +33,7 @@ spec:
           env: [{{ .Env }}]
           ports: [{name: web, containerPort: 8080}]
           securityContext: {readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
-          resources: {requests: {cpu: 5m, memory: 16Mi}, limits: {memory: {{ or .Memory "128Mi" }}}}
+          resources: {requests: {cpu: 5m, memory: 16Mi}, limits: {memory: {{ or .Memory "512Mi" }}}}
           lifecycle: {preStop: {sleep: {seconds: 2}}}
           {{- if .Probe }}
           startupProbe: { {{- .Probe }}, periodSeconds: 1, failureThreshold: 10}
