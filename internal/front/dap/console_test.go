@@ -17,7 +17,10 @@ import (
 
 func TestAVariableWithNoValueStillWinsOverACommand(t *testing.T) {
 	mux, anyone := http.NewServeMux(), func(r *http.Request) (context.Context, error) { return r.Context(), nil }
-	api.Eval.Handle(mux, 1<<10, anyone, func(context.Context, api.EvalRequest) (api.Variable, error) {
+	api.Eval.Handle(mux, 1<<10, anyone, func(_ context.Context, asked api.EvalRequest) (api.Variable, error) {
+		if asked.Expr == "keep" {
+			return api.Variable{}, rpc.Errorf(rpc.Failed, "keep is not yet assigned")
+		}
 		return api.Variable{}, rpc.Errorf(rpc.Failed, "it has no value")
 	})
 	api.GetLocals.Handle(mux, 1<<10, anyone, func(context.Context, api.LocalsRequest) (api.VariableList, error) {
@@ -29,7 +32,7 @@ func TestAVariableWithNoValueStillWinsOverACommand(t *testing.T) {
 	fleet := rpc.NewGroupClient([]string{listener.Addr().String()}, nil, identity.Fingerprint, "open", func([]string) {})
 	defer fleet.Close()
 	a := &adapter{session: &client.Session{Client: fleet}, stop: &stop{}}
-	for line, want := range map[string]bool{"next": false, "step": true, "next 2": true} {
+	for line, want := range map[string]bool{"next": false, "keep": false, "step": true, "next 2": true} {
 		if got := a.isCommand(t.Context(), line, api.Scope{}); got != want {
 			t.Errorf("whether %q is a command: %v", line, got)
 		}

@@ -169,6 +169,10 @@ func (s *session) arm(ctx context.Context, b *breakpoint, view breakpointView) e
 	} else if view.TotalHitCount > 0 {
 		spec.HitCondition, isForOneHit = test.Rest(view.TotalHitCount)
 	}
+	next, _ := test.After(view.TotalHitCount)
+	if _, hasMore := test.After(next); hasMore && isForOneHit && view.Tracepoint { // it stops nobody, so it would miss passes until it was set again
+		return fmt.Errorf("lull cannot go on with this hit count after %d passes; clear the tracepoint, and set it anew", view.TotalHitCount)
+	}
 	if spec.Stops() {
 		s.Log.Findings(client.PauseWarnings(ctx, s.rpc))
 	}
