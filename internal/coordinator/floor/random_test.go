@@ -14,7 +14,7 @@ import (
 	"lull.example/lull/internal/api"
 )
 
-var seeds = flag.Uint64("seeds", 1500, "how many random transcripts to check")
+var seeds = flag.Uint64("seeds", 2500, "how many random transcripts to check") // seed 2305 has found a bug
 
 func randomCommands(seed uint64) (commands []string) {
 	random := rand.New(rand.NewPCG(seed, 0))
