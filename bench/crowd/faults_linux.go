@@ -17,11 +17,13 @@ import (
 type faults struct {
 	loseHost, killLeader, killReader, killHost bool
 	churn                                      time.Duration
+	forget                                     bool
 }
 
 func (f *faults) addFlags() {
 	flag.BoolVar(&f.loseHost, "lose-host", false, "cut off the host with no services, a quarter of the way through; not for the near fleet")
 	flag.DurationVar(&f.churn, "churn", 0, "destroy and replace the host with no services so often; not for the near fleet")
+	flag.BoolVar(&f.forget, "forget", false, "tell lull of each host that --churn destroys, as a platform would")
 	flag.BoolVar(&f.killReader, "kill-reader", false, "kill a reader a third of the way through")
 	flag.BoolVar(&f.killLeader, "kill-leader", false, "run three coordinators, and kill their leader half way through")
 	flag.BoolVar(&f.killHost, "kill-host", false, "destroy a host of the hits at the end, before the snapshots are read again")
@@ -87,7 +89,7 @@ func (o options) replaceHost(ctx context.Context, fleet *stage.Stage) error {
 	}
 	fleet.Network.Set(fresh.Name, fleettest.Conditions{Delay: o.FarDelay})
 	err = old.LoseMemory()
-	if err != nil {
+	if err != nil || !o.forget {
 		return err
 	}
 	// Its proxy still answers, so lull cannot show that it is gone. This stands for its platform's word.

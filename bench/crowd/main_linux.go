@@ -43,6 +43,7 @@ type options struct {
 	period        time.Duration
 	users, rounds int
 	pause         bool
+	isControl     bool
 
 	recordEvery, steps, watchers int
 }
@@ -65,6 +66,7 @@ func main() {
 	flag.IntVar(&o.users, "users", 60, "how many engineers")
 	flag.IntVar(&o.rounds, "rounds", 1, "how many snapshots each takes")
 	flag.BoolVar(&o.pause, "pause", false, "pause the fleet for each snapshot")
+	flag.BoolVar(&o.isControl, "control", false, "run the same fleet and faults for as long, with no breakpoint")
 	flag.IntVar(&o.recordEvery, "record-every", 0, "make one snapshot in so many a record")
 	flag.IntVar(&o.steps, "steps", 20, "the steps of each record")
 	flag.IntVar(&o.watchers, "watchers", 0, "how many captures and logpoints are set meanwhile, for everyone's requests")

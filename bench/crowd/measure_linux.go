@@ -39,6 +39,9 @@ type result struct {
 }
 
 func (o options) measure(ctx context.Context, fleet *stage.Stage) (*result, error) {
+	if o.isControl {
+		o.users, o.watchers = 0, 0
+	}
 	engineers, err := o.prepare(ctx, fleet)
 	if err != nil {
 		return nil, err
@@ -123,6 +126,9 @@ func (o options) prepare(ctx context.Context, fleet *stage.Stage) (engineers []e
 		engineers = append(engineers, hired)
 	}
 	time.Sleep(settleTime)
+	if o.isControl {
+		return nil, nil
+	}
 	first := engineers[0].takeSnapshot(ctx, 0)
 	if first.read == 0 {
 		return nil, fmt.Errorf("the first snapshot: %w", first.flaw)

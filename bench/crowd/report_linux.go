@@ -47,7 +47,7 @@ func (r *result) print(out io.Writer, verdict *fleettest.Verdict) {
 		return
 	}
 	fmt.Fprintf(w, "requests in a real second\t%.0f\n", float64(verdict.Requests)/took)
-	each := func(kind string) float64 { return 1000 * r.cpu[kind] / float64(len(r.attempts)) }
+	each := func(kind string) float64 { return 1000 * r.cpu[kind] / float64(max(1, len(r.attempts))) }
 	fmt.Fprintf(w, "CPU for a snapshot\t%.0f ms: agents %.0f, readers %.0f, coordinator %.0f\n",
 		each("agents")+each("readers")+each("coordinator"), each("agents"), each("readers"), each("coordinator"))
 	fmt.Fprintf(w, "a daemon's memory, at most\tagent %d, reader %d, coordinator %d MiB\n", r.mostMemory["agents"]>>20, r.mostMemory["readers"]>>20, r.mostMemory["coordinator"]>>20)
@@ -60,7 +60,7 @@ func (r *result) printAttempts(w io.Writer, prefix string, attempts []attempt) {
 		return
 	}
 	flaws, resent := map[string]int{}, map[string]int{}
-	var whole int
+	var whole, wholeAtOnce int
 	var bytes int64
 	for _, a := range attempts {
 		stored, isStored := r.stored[a.hit]
@@ -75,9 +75,13 @@ func (r *result) printAttempts(w io.Writer, prefix string, attempts []attempt) {
 			flaws[cmp.Or(stored.Hit.Note, "it was read, but not stored")]++
 		default:
 			whole++
+			if len(a.resent) == 0 {
+				wholeAtOnce++
+			}
 		}
 	}
-	fmt.Fprintf(w, "%swhole and stored\t%d of %d\n", prefix, whole, len(attempts))
+	fmt.Fprintf(w, "%swhole and stored at the first request\t%d of %d\n", prefix, wholeAtOnce, len(attempts))
+	fmt.Fprintf(w, "  or at a later one\t%d\n", whole-wholeAtOnce)
 	for _, flaw := range slices.Sorted(maps.Keys(flaws)) {
 		fmt.Fprintf(w, "  not whole\t%d: %.200s\n", flaws[flaw], flaw)
 	}
