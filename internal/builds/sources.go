@@ -122,6 +122,26 @@ func (s Sources) read(id target.BuildID, part SourcePart, file string) (string, 
 	return string(text), err
 }
 
+// Check fails unless every file of a part has its checksum.
+func (s Sources) Check(id target.BuildID, part SourcePart) error {
+	archive, err := zip.OpenReader(s.Path(id, part))
+	if err != nil && !errors.Is(err, zip.ErrInsecurePath) {
+		return err
+	}
+	defer archive.Close()
+	for _, file := range archive.File {
+		entry, err := file.Open()
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(io.Discard, entry)
+		if err = errors.Join(err, entry.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Prune removes the source of the builds that are not needed.
 func (s Sources) Prune(needed func(target.BuildID) bool) {
 	entries, _ := os.ReadDir(string(s))

@@ -45,6 +45,20 @@ func checksum(file io.ReaderAt) (string, error) {
 	return fmt.Sprintf(".%08x", hash.Sum32()), err
 }
 
+// CheckFile reads a store's file afresh, and fails unless it has the checksum in its name.
+func CheckFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sum, err := checksum(file)
+	if err == nil && sum != filepath.Ext(path) {
+		return errors.New("the binary is damaged")
+	}
+	return err
+}
+
 // Get opens a build, or fails with fs.ErrNotExist.
 func (s *Store) Get(id target.BuildID) (*os.File, error) {
 	entries, _ := os.ReadDir(s.dir)

@@ -1,9 +1,12 @@
-# A lone coordinator saves a damaged snapshot with no error
+# A lone coordinator saved a damaged snapshot with no error
 
-Open.
+Found by reading, with [damaged-snapshot-not-mended](damaged-snapshot-not-mended.md). `lull save` succeeded, and `lull open` reported the damage when it read that part.
 
-Found by reading, with [damaged-snapshot-not-mended](damaged-snapshot-not-mended.md). `lull save` succeeds, and `lull open` reports the damage when it reads that part.
+**Cause.** Only files with a second copy have a hash in the catalog.
 
-**Cause.** A lone coordinator keeps no hashes of its files. No fix has been tried.
+**Fix.** A save first reads every block of the snapshot, each binary and each source file, and compares them with the checksums that they already had.
+A hash for a lone coordinator was considered, but it would not cover an earlier release's files, or damage that came before it.
 
-**Test.** `TestALoneCoordinatorFindsDamageBeforeASave`, as an expected failure.
+**Cost.** A save expands the snapshot once on the coordinator. No format changes.
+
+**Test.** `TestALoneCoordinatorFindsDamageBeforeASave` and `TestACheckFindsAllDamageThatAReadingWould`.

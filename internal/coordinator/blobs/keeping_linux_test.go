@@ -3,7 +3,6 @@ package blobs
 import (
 	"bytes"
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"os"
@@ -11,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/statefile"
@@ -117,18 +115,4 @@ func TestABinaryThatIsNeededAgainOutlivesARestart(t *testing.T) {
 	if blob := must.Get(store.Read(g.db, readCatalog))[name]; !restored.has(name, blob) {
 		t.Errorf("it is deleted, or its entry is %+v", blob)
 	}
-}
-
-func TestALoneCoordinatorFindsDamageBeforeASave(t *testing.T) {
-	g, name := newGroup(t), Snapshots+"a"
-	lone := &Mirror{Home: g.mirrors[0].Home, Member: loneMember{g.mirrors[0].Member}, SnapshotLife: time.Hour}
-	s := must.Get(lone.Lead(t.Context(), g.db, nil))
-	must.Succeed(t, statefile.Write(lone.path(name), []byte("memory")))
-	must.Succeed(t, s.Await(t.Context(), name))
-	must.Succeed(t, os.WriteFile(lone.path(name), []byte("mem0ry"), 0o600))
-	var showed error
-	if s.Check(t.Context(), name) == nil {
-		showed = errors.New("the damaged file passes")
-	}
-	knownbug.Expect(t, "lone-coordinator-saves-damaged-snapshot", showed)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -248,14 +249,21 @@ func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part 
 		}
 		kept.Savers.Store(who, true)
 	}
-	check := func(name string) error {
+	// Only a file with a second copy has a hash in the catalog, and that hash may be younger than the damage. So its own checksums decide.
+	check := func(name string, checkSums func() error) error {
 		if request.Offset > 0 {
 			return nil
 		}
-		return c.Blobs.Check(ctx, name)
+		if err := c.Blobs.Check(ctx, name); err != nil {
+			return err
+		}
+		if err := checkSums(); err != nil {
+			return fmt.Errorf("the coordinator cannot read all of %s: %w", name, err)
+		}
+		return nil
 	}
 	if part.Snapshot = c.Snapshots.Describe(kept); request.Build == "" {
-		if err := check(blobs.Snapshots + kept.Name); err != nil {
+		if err := check(blobs.Snapshots+kept.Name, func() error { return c.Snapshots.Check(ctx, kept) }); err != nil {
 			return part, err
 		}
 		part.Data, err = c.Snapshots.Read(kept.Name, snapshot.Block{Offset: request.Offset, Size: savedPartBytes})
@@ -266,9 +274,10 @@ func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part 
 	}
 	build, source := target.BuildID(request.Build), builds.SourcePart(request.Source)
 	folder, path := blobs.Sources, c.Sources.Path(build, source)
+	checkSums := func() error { return c.Sources.Check(build, source) }
 	switch {
 	case source == "":
-		folder = blobs.Builds
+		folder, checkSums = blobs.Builds, func() error { return builds.CheckFile(path) }
 		path, err = c.Readers.FindBuild(ctx, build)
 	case !slices.Contains(builds.SourceParts, source):
 		return part, rpc.Errorf(rpc.Invalid, "%.80q is no part of a build's source", source)
@@ -278,7 +287,7 @@ func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part 
 		}
 	}
 	if err == nil {
-		err = check(folder + filepath.Base(path))
+		err = check(folder+filepath.Base(path), checkSums)
 	}
 	if err != nil {
 		return part, err

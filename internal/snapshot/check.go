@@ -1,0 +1,44 @@
+package snapshot
+
+import (
+	"context"
+	"io"
+)
+
+// Check reads every block that a reading of a file could need, and fails with ErrDamaged unless all are as they were written.
+func Check(ctx context.Context, file io.ReaderAt, size int64) error {
+	m, err := ReadManifest(file, size)
+	if err != nil {
+		return err
+	}
+	f, checked := File{ReaderAt: file, Cache: new(Cache)}, map[Block]bool{}
+	for _, moment := range m.Moments {
+		for _, member := range moment.Members {
+			if err := f.checkDump(ctx, member.Dump, checked); err != nil {
+				return err
+			}
+		}
+	}
+	_, _, err = f.Source(m.Sources, "", "")
+	return err
+}
+
+func (f File) checkDump(ctx context.Context, at Block, checked map[Block]bool) error {
+	if at.Size == 0 || checked[at] {
+		return nil
+	}
+	checked[at] = true
+	d, err := f.dump(at)
+	if err != nil {
+		return err
+	}
+	for _, chunk := range d.Chunks {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if _, err := f.chunk(chunk, d.IsShrunk); err != nil {
+			return err
+		}
+	}
+	return f.checkDump(ctx, d.Base, checked)
+}
