@@ -15,7 +15,8 @@ const (
 	// ForkName is what the fork is called once it can be read.
 	ForkName = "lull-snapshot"
 	// ForkLife is how long it lasts after its start, or after the last ForkRenewal.
-	ForkLife    = 5 * time.Second
+	// An exec waits longer for an absent agent, since it ends the thread that collects the fork.
+	ForkLife    = patientNaps*napNanoseconds - time.Second
 	ForkRenewal = unix.SIGUSR1
 	// forkerWait is how long the forking thread then waits for its tracer, before it goes back to its work by itself.
 	forkerWait = 20 * time.Millisecond

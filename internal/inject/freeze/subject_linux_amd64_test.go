@@ -68,6 +68,8 @@ func TestMain(m *testing.M) {
 		playWave(counter)
 	case "launcher":
 		playLauncher(counter)
+	case "relocker":
+		playRelocker(counter)
 	case "glancer":
 		playGlancer(counter)
 	case "freezer":

@@ -14,9 +14,6 @@ import (
 	"lull.example/lull/internal/inject/family"
 )
 
-// forkPeriod is how often a fork is renewed, and its memory looked at. With ampleMemory to spare, that is a second longer.
-const forkPeriod, ampleMemory = 100 * time.Millisecond, 2 << 30
-
 // ErrForkGone says that a glance has lost its fork.
 var ErrForkGone = errors.New("its fork ended before it was read")
 
@@ -31,7 +28,7 @@ type fork struct {
 
 // keepFork renews a fork until its end is called. Each page that the parent writes meanwhile is charged twice
 // to the parent's cgroup, so the fork also ends once that has less than some bytes to spare.
-func keepFork(id proc.ID, leastSpare int64) *fork {
+func keepFork(id proc.ID, parent int, leastSpare int64) *fork {
 	ctx, end := context.WithCancel(context.Background())
 	f := &fork{id: id, life: ctx, end: end}
 	f.memory = sync.OnceValues(func() (*os.File, error) { return f.open(ctx) })
@@ -41,17 +38,15 @@ func keepFork(id proc.ID, leastSpare int64) *fork {
 			return
 		}
 		defer unix.Close(pidfd)
-		for notify.Sleep(ctx, forkPeriod); ctx.Err() == nil; notify.Sleep(ctx, forkPeriod) {
-			spare := proc.RecentSpareMemoryOf(id.Pid)
-			if spare < leastSpare {
-				break
-			}
+		watch := memoryWatch{leastSpare: leastSpare, isFatal: proc.MayDieForItsFork(parent), spare: func() int64 { return proc.RecentSpareMemoryOf(id.Pid) }}
+		isShort := watch.awaitShortage(ctx, func() {
 			_ = unix.PidfdSendSignal(pidfd, family.ForkRenewal, nil, 0) // these fail only if it has ended
-			if spare > ampleMemory {
-				notify.Sleep(ctx, time.Second)
-			}
-		}
+		})
+		end() // first, so that no reading of half-freed memory counts as whole
 		_ = unix.PidfdSendSignal(pidfd, unix.SIGKILL, nil, 0)
+		if isShort { // or else its memory is free only once it has had a core, as it is before Linux 5.15
+			_, _, _ = unix.Syscall(unix.SYS_PROCESS_MRELEASE, uintptr(pidfd), 0, 0)
+		}
 	}()
 	return f
 }

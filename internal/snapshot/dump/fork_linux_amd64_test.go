@@ -1,6 +1,7 @@
 package dump
 
 import (
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -78,4 +79,15 @@ func checkLazyPages(t *testing.T, seed uint64) {
 	}
 	g.Close()
 	must.Get(unix.Wait4(child, nil, unix.WALL, nil))
+}
+
+func TestAForkThatMemoryIsShortOfIsEndedAndNotRead(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	child := int(forkSelf(must.Get(unix.BytePtrFromString(family.ForkName))))
+	f := keepFork(must.Get(proc.Identify(child)), os.Getpid(), math.MaxInt64)
+	must.Get(unix.Wait4(child, nil, unix.WALL, nil))
+	if f.life.Err() == nil {
+		t.Error("it was killed while a reading of it could still count as whole")
+	}
 }

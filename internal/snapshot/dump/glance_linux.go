@@ -138,7 +138,7 @@ func (g *Glance) Keep(pages [][]byte, forked proc.ID, leastSpare int64) {
 		}
 	}
 	if forked != (proc.ID{}) {
-		g.fork, g.lazy = keepFork(forked, leastSpare), readLazy(g.from.PID)
+		g.fork, g.lazy = keepFork(forked, g.from.PID, leastSpare), readLazy(g.from.PID)
 		g.fork.awaitReady()
 	}
 	g.listed = sync.OnceValues(g.layout)
