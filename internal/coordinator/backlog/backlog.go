@@ -54,6 +54,7 @@ func (b *Backlog) Join(user, hit string) *Ticket {
 		}
 	}
 	b.tickets[t] = true
+	b.countUnsent()
 	return t
 }
 
@@ -62,6 +63,16 @@ func (t *Ticket) Close() {
 	t.backlog.mu.Lock()
 	defer t.backlog.mu.Unlock()
 	delete(t.backlog.tickets, t)
+	t.backlog.countUnsent()
+}
+
+// countUnsent needs b.mu.
+func (b *Backlog) countUnsent() {
+	hits := map[string]bool{}
+	for t := range b.tickets {
+		hits[t.hit] = true
+	}
+	b.Admission.unsent.Store(int64(len(hits)))
 }
 
 // Places returns the place in the queue, from 1, of each hit whose snapshot waits for a host.

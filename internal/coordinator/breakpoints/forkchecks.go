@@ -79,14 +79,14 @@ func (t *forkChecks) ask(host *hosts.Link, nearTrip time.Duration, check *forkCh
 	ctx, cancel := context.WithTimeout(host.Ctx, forkCheckTimeout)
 	defer cancel()
 	var members []hostapi.Forkable
-	quickest := forkCheckTimeout
+	quickest, hasAnswered := forkCheckTimeout, false
 	for range trips {
 		began := time.Now()
 		answer, err := hosts.Ask(ctx, hostapi.CheckGlance, hosts.Resident{Link: host}, members == nil)
 		if err != nil {
 			break
 		}
-		members, quickest = append(members, answer...), min(quickest, time.Since(began))
+		members, quickest, hasAnswered = append(members, answer...), min(quickest, time.Since(began)), true
 		if quickest < nearTrip {
 			quickAt = time.Now()
 		}
@@ -102,5 +102,9 @@ func (t *forkChecks) ask(host *hosts.Link, nearTrip time.Duration, check *forkCh
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	close(check.asking)
+	if !hasAnswered { // its last answer stands, and the next breakpoint asks again
+		check.asking, check.answered = nil, time.Now().Add(-forkCheckPeriod)
+		return
+	}
 	*check = forkCheck{members: members, answered: time.Now(), quickAt: quickAt}
 }

@@ -59,7 +59,7 @@ func (h *snapshotHistory) countRetake(breakpoint int, standing map[int]hostapi.I
 	return h.retakes[breakpoint]
 }
 
-// chooseWay says how an intent's snapshots are taken, if it has any, and waits for its turn if they are forks.
+// chooseWay says how an intent's snapshots are taken, if it has any, and waits for its turn unless its user has asked for a pause.
 // It returns the reason if it has added the pause.
 func (c *Service) chooseWay(ctx context.Context, intent *hostapi.Intent) (whyPause string) {
 	intent.Wait = c.SnapshotWait // which also bounds what captures may add to a request
@@ -67,11 +67,9 @@ func (c *Service) chooseWay(ctx context.Context, intent *hostapi.Intent) (whyPau
 		return ""
 	}
 	if !intent.Stops() {
+		c.Admission.Await(ctx, intent.Owner) // first, or a host that is behind would turn every breakpoint into a pause, with no queue
 		whyPause = c.whyPause(ctx, *intent)
 		intent.Pause = whyPause != ""
-	}
-	if !intent.Stops() {
-		c.Admission.Await(ctx, intent.Owner)
 	}
 	return whyPause
 }
