@@ -77,3 +77,25 @@ func TestAPartialSnapshotWithNoBreakpointAdvisesWhatItsUserCanDo(t *testing.T) {
 	u := a.Admin
 	has(t, rig.Ask[api.Taken](u, "snapshot", "--group", "router").Hit.Note, "too many to fork", "; `lull break --snapshot --pause` copies more")
 }
+
+func TestASnapshotWhoseLeaderIsLostAtOnceIsStoredOrTakenAgain(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{Coordinators: 3}, 0)
+	u, leader := a.Admin, rig.Must(a.Leader(t.Context()))
+	listed := a.take(u, 7, "router", route, "--snapshot")
+	rig.Check(t, leader.LoseDisk())
+	rig.Must(a.Leader(t.Context()))
+	rig.Must(a.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == 3 && len(s.Readers) > 0 }))
+	var hit api.Hit
+	rig.Until(t, "it is stored, or leaves its breakpoint", func() bool {
+		hit = awaitHits(u, listed.Breakpoint)[0]
+		return hit.Kept && !hit.Storing || hit.LetGo
+	})
+	if hit.LetGo {
+		equal(t, "whether it was listed as storing, and now says why it is lost", listed.Storing && hit.Note != "", true)
+		awaitArmed(u, hit.Breakpoint)
+		has(t, a.ask(7)(), "24c7")
+		hit = awaitStored(u, awaitHit(u, hit.Breakpoint, 1))
+	}
+	equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"c7"`)
+}

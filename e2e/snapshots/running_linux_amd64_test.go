@@ -156,31 +156,22 @@ func TestANewLeaderEndsTheLastOnesForks(t *testing.T) {
 	rig.Until(t, "the forks have been collected", func() bool { return a.forks() == 0 })
 }
 
+// The wait is in fleet time. A silent third host keeps the brake off, so that is real time too.
 func TestARequestWaitsForNoSlowHost(t *testing.T) {
 	t.Parallel()
-	a := startAtlas(t, fleettest.Config{CoordinatorArgs: []string{"--snapshot-wait", "1s"}}, 0)
+	a := startAtlas(t, fleettest.Config{Proxies: true, Hosts: 3, CoordinatorArgs: []string{"--snapshot-wait", "1s"}}, 0)
 	u := a.Admin
+	a.Network.Cut("h3")
+	rig.Must(a.Until(t.Context(), func(s api.Status) bool { return s.Hosts[2].Silent }))
 	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
-	askWhileHalted := func(host, city int) string {
-		agent := rig.Must(a.Hosts[host].AgentPID(t.Context()))
-		rig.Halt(t, agent)
-		defer syscall.Kill(agent, syscall.SIGCONT) //nolint:errcheck // its watchdog may have ended it
-		return a.ask(city)()
+	delay := 2500 * time.Millisecond
+	if *isQuiet {
+		delay = 1200 * time.Millisecond
 	}
-	lag := func() float64 { return rig.Must(a.Status(t.Context())).Clock.LagSeconds }
-	lagBefore := lag()
-	has(t, askWhileHalted(0, 8), "27c8") // the caller's
+	a.Network.Set("h1", fleettest.Conditions{Delay: delay}) // the caller's
+	has(t, a.ask(8)(), "27c8")
+	a.Network.Set("h1", fleettest.Conditions{})
 	late := awaitHit(u, b.ID, 0)
-	for late.Note == "" { // the wait is in fleet time, so under the brake it may outlast the agent's replacement
-		if lag()-lagBefore < 0.1 {
-			t.Fatal("the request waited for its caller's host, though the clock ran")
-		}
-		lagBefore = lag()
-		equal(t, "a caller's value", u.Print("from", "--hit", late.ID, "--frame", frontFrame(u, late.ID)), `"c8"`)
-		b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
-		has(t, askWhileHalted(0, 8), "27c8")
-		late = awaitHit(u, b.ID, 0)
-	}
 	has(t, late.Note, "front: not copied, since")
 	equal(t, "its city", u.Print("start.Name", "--hit", late.ID), `"c8"`)
 	frames := rig.Ask[api.Stack](u, "stack", "--hit", late.ID).Frames
@@ -190,18 +181,12 @@ func TestARequestWaitsForNoSlowHost(t *testing.T) {
 	equal(t, "whether it leaves its breakpoint", late.LetGo, true)
 	u.Do("clear", fmt.Sprint(b.ID))
 
-	missed := api.Hit{Kept: true}
-	for round := 0; missed.Kept && round < 5; round++ { // likewise, a request that the brake has stopped may reach its breakpoint only under the next agent
-		b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
-		lagBefore = lag()
-		has(t, askWhileHalted(1, 7), "24c7")
-		missed = awaitHit(u, b.ID, 0)
-		costs := rig.Must(a.Status(t.Context())).Costs
-		wasBraked := slices.ContainsFunc(costs, func(c api.Cost) bool { return c.Kind == api.CauseBrake })
-		if missed.Kept && (!wasBraked || b.Pause || lag()-lagBefore < 0.5) {
-			t.Fatalf("the request waited for its own host, though no brake had stopped the clock: %+v", costs)
-		}
-	}
+	b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
+	agent := rig.Must(a.Hosts[1].AgentPID(t.Context()))
+	rig.Halt(t, agent)
+	has(t, a.ask(7)(), "24c7")
+	_ = syscall.Kill(agent, syscall.SIGCONT) // unless its watchdog has ended it
+	missed := awaitHit(u, b.ID, 0)
 	equal(t, "the hit", fmt.Sprint(missed.Kind, missed.Kept, missed.LetGo), "capturefalse true")
 	has(t, missed.Note, "it has no snapshot, because")
 	rig.Until(t, "a later pass has taken its place", func() bool {
