@@ -136,7 +136,7 @@ func (a *hitService) recordStop(p *visit) (whole bool) {
 	}
 	first := a.partOf(p.Member, m)
 	callers, err := p.askForCallers(hostapi.CallersRequest{Purpose: purpose, Origin: originOf(m.Chain), First: &first})
-	stack := append(image.Stack{first}, callers...)
+	stack := append(image.Stack{first}, callers.Callers...)
 	if stack.Images() > p.record.Revision {
 		attach(&p.record, stack)
 	}

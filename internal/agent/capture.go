@@ -202,7 +202,10 @@ func (c *callerSearch) above(chain token.Chain) func() []image.Part {
 		c.origin, c.result = origin, sync.OnceValue(func() (callers []image.Part) {
 			if !origin.Caller.IsZero() { // with the coordinator away, they are left as a gap
 				purpose := hostapi.Purpose{Breakpoint: int(c.pass.Breakpoint), Size: c.pass.intent.CaptureSize}
-				callers, _ = c.pass.askForCallers(hostapi.CallersRequest{Purpose: purpose, Origin: origin})
+				done := c.pass.delayCallers(c.pass.longestHold())
+				list, _ := c.pass.askForCallers(hostapi.CallersRequest{Purpose: purpose, Origin: origin})
+				done(list.Waiting)
+				callers = list.Callers
 			}
 			for i := range callers {
 				if callers[i].Gap == string(api.GapReturned) && !c.stillHolds(chain) { // it may have waited at the hit, and have had its reply since
@@ -236,13 +239,13 @@ func (c *callerSearch) releaseReplies() {
 	}
 }
 
-func (p *visit) askForCallers(request hostapi.CallersRequest) ([]image.Part, error) {
+func (p *visit) askForCallers(request hostapi.CallersRequest) (hostapi.CallerList, error) {
 	a := p.hits
 	ctx, cancel := context.WithTimeout(a.ctx, callersPatience)
 	defer cancel()
 	list, err := uplink.Call(ctx, &a.uplink, hostapi.Callers, request)
 	a.governor.Postpone(p.account(), list.Wait)
-	return list.Callers, err
+	return list, err
 }
 
 // postpone spares threads a wait at a breakpoint whose hits would not be read.

@@ -140,9 +140,11 @@ func (g *glance) forkAll(traced *image.Image) error {
 	})
 	surveyed, _ := lend.SurveyHit(v.Member, traced) // a plain build has no callers
 	surveyed.Callers = a.copies.FollowLinks(a.ctx, surveyed.Callers...)
-	cost, err := uplink.Call(g.verdict, &a.uplink, hostapi.Sight, hostapi.Sighting{Name: g.name, At: v.At(), Cost: a.copies.GlanceCost(), Surveyed: surveyed})
-	a.glanceTime.charge(int(v.Breakpoint), cost, time.Now())
+	done := v.delayCallers(v.intent.SnapshotWait())
+	sighted, err := uplink.Call(g.verdict, &a.uplink, hostapi.Sight, hostapi.Sighting{Name: g.name, At: v.At(), Cost: a.copies.GlanceCost(), Surveyed: surveyed})
+	a.glanceTime.charge(int(v.Breakpoint), sighted.Cost, time.Now())
 	own.Wait()
+	done(sighted.Waiting)
 	g.isInTime = v.Member.Traps.IsParked(v.Hit) || replies.stillHolds(traced.Chain)
 	if err != nil {
 		return pause.ErrUnheard

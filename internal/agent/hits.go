@@ -7,13 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lull.example/lull/internal/agent/delay"
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/lend"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/agent/unread"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/delay"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -29,7 +29,9 @@ type hitService struct {
 	lastHits    atomic.Int64 // when a ring last had hits, in real time
 	copies      *lend.Copies
 	glanceTime  timeShare
-	delays      delay.Ledger[delayed]
+	delays      delay.Ledger[hostapi.Work]
+	kinDelays   delay.Ledger[kin]
+	callDelays  delay.Ledger[sender]
 	replyHolds  delay.Holds[heldReply]
 	lastCount   atomic.Uint64 // how many that ring had
 	lacks       lacks

@@ -40,7 +40,7 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 		case proc.IsDumpingCore(m.PID):
 			return reply, trap.ErrExited
 		case err == nil:
-			reply.Part = a.partOf(m, copied)
+			reply.Part, reply.Waiting = a.partOf(m, copied), hostapi.WorkOf(m.Incarnation, copied.Chain)
 			if frozen && m.Local.IsAsAt(moment) {
 				reply.View = &hostapi.View{Identity: m.Local.IdentityNow(), Moment: moment, Parked: m.Local.Parked()}
 			}

@@ -46,6 +46,7 @@ type visit struct {
 	// mayBeRationed says that no pass of its breakpoint needs a copy to be judged, and that no count picks among them.
 	mayBeRationed bool
 
+	delayed delayed
 	// charge, if it is not nil, adds the thread's wait to its request's delay. See mayDelay.
 	charge func()
 

@@ -108,6 +108,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.PastCount.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.PastCount)
 	hostapi.AwaitRecall.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.AwaitRecall)
 	hostapi.Announce.Handle(mux, limit, host, c.pauses.Announce)
+	hostapi.NoteDelay.Handle(mux, limit, host, c.taking.NoteDelay)
 	hostapi.Sight.Handle(mux, limit, host, c.taking.Sight)
 	hostapi.KeepSighting.Handle(mux, limit, host, c.taking.KeepSighting)
 	hostapi.AwaitSnapshot.Handle(mux, limit, host, c.taking.AwaitSnapshot)

@@ -76,6 +76,7 @@ var duties = map[string]string{
 	"hostapi.PastCount":     "host",
 	"hostapi.AwaitRecall":   "host",
 	"hostapi.Announce":      "host",
+	"hostapi.NoteDelay":     "host",
 	"hostapi.Sight":         "host",
 	"hostapi.KeepSighting":  "host",
 	"hostapi.AwaitSnapshot": "host",

@@ -44,6 +44,7 @@ type CallersRequest struct {
 // A CallerList answers a CallersRequest.
 type CallerList struct {
 	Callers []image.Part `json:"callers,omitempty"`
+	Waiting []Work       `json:"waiting,omitempty"` // in those callers
 	// Wait is the longest that any of their hosts asks the breakpoint to stay away.
 	Wait time.Duration `json:"wait,omitempty"`
 }
@@ -58,8 +59,9 @@ type CopyRequest struct {
 
 // Copied answers a CopyRequest.
 type Copied struct {
-	Part image.Part    `json:"part"`
-	Wait time.Duration `json:"wait,omitempty"`
+	Part    image.Part    `json:"part"`
+	Waiting Work          `json:"waiting,omitzero"` // for the call
+	Wait    time.Duration `json:"wait,omitempty"`
 	// View, which has no memory, is set if the process was frozen while it was copied.
 	View *View `json:"view,omitempty"`
 }

@@ -43,8 +43,8 @@ var (
 	LinksAbove = rpc.NewMethod[token.Link, []token.Link]("agent/links-above")
 	// SurveyRunning is Survey for a caller that is not frozen.
 	SurveyRunning = rpc.NewMethod[token.Link, Surveyed]("agent/survey-running")
-	// Sight, from the agent of a pass, returns once the request's other processes have been glanced at. It says how soon their hosts could take another.
-	Sight = rpc.NewMethod[Sighting, time.Duration]("host/sight")
+	// Sight, from the agent of a pass, returns once the request's other processes have been glanced at.
+	Sight = rpc.NewMethod[Sighting, Sighted]("host/sight")
 	// KeepSighting then makes a snapshot of them, or drops them.
 	KeepSighting = rpc.NewMethod[SightingVerdict, api.None]("host/keep-sighting")
 )
@@ -77,6 +77,13 @@ type Sighting struct {
 	Surveyed
 }
 
+// Sighted answers a Sighting.
+type Sighted struct {
+	// Cost is how soon the request's hosts could take another.
+	Cost    time.Duration `json:"cost"`
+	Waiting []Work        `json:"waiting,omitempty"` // in its callers
+}
+
 // A SightingVerdict says what has come of a Sighting.
 type SightingVerdict struct {
 	Name string   `json:"name"`
@@ -94,7 +101,8 @@ type GlanceCost struct {
 // Glanced answers a Glance.
 type Glanced struct {
 	Surveyed
-	Cost GlanceCost `json:"cost"`
+	Cost    GlanceCost `json:"cost"`
+	Waiting Work       `json:"waiting,omitzero"` // for the start's call
 	// Returned says that the start's call was over.
 	Returned bool `json:"returned,omitempty"`
 }

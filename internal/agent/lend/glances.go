@@ -274,6 +274,9 @@ func (a *Copies) sight(m *members.Member, request hostapi.DumpRequest, hit *targ
 	if err != nil { // as in a plain build
 		return s, nil //nolint:nilerr // the glimpse is good all the same
 	}
+	if !request.Link.IsZero() {
+		s.reply.Waiting = hostapi.WorkOf(m.Incarnation, chain)
+	}
 	related, goroutines := relatedTo(records, chain), slices.Clone(request.Goroutines)
 	addToSurvey(&s.reply.Surveyed, chain, related)
 	for _, activity := range related {

@@ -42,6 +42,7 @@ func (c *Service) CopyCallers(ctx context.Context, request hostapi.CallersReques
 	var list hostapi.CallerList
 	for _, copied := range w.callers(ctx, request.Origin) {
 		list.Callers, list.Wait = append(list.Callers, copied.Part), max(list.Wait, copied.Wait)
+		list.Waiting = append(list.Waiting, copied.Waiting)
 	}
 	if request.First != nil {
 		c.storeStack(request.Stop, asking.Name, append(image.Stack{*request.First}, list.Callers...))

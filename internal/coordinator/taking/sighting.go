@@ -53,6 +53,7 @@ type glanced struct {
 	request  hostapi.DumpRequest
 	returned bool // its call had, by the time of the glance
 	cost     hostapi.GlanceCost
+	waiting  hostapi.Work
 	err      error
 }
 
@@ -91,7 +92,7 @@ func (s *sighting) take(ctx context.Context, process hosts.Resident, request hos
 	s.glanced[request.Incarnation] = g
 	s.work.Go(func() {
 		reply, err := hosts.Ask(ctx, hostapi.Glance, process, request)
-		g.returned, g.cost, g.err = reply.Returned, reply.Cost, err
+		g.returned, g.cost, g.waiting, g.err = reply.Returned, reply.Cost, reply.Waiting, err
 		s.follow(ctx, reply.Surveyed)
 	})
 }
@@ -108,10 +109,10 @@ func (g *glanced) drop(ctx context.Context) {
 }
 
 // Sight answers the call of that name.
-func (c *Service) Sight(ctx context.Context, request hostapi.Sighting) (time.Duration, error) {
+func (c *Service) Sight(ctx context.Context, request hostapi.Sighting) (reply hostapi.Sighted, _ error) {
 	own, err := c.Reach.OwnProcess(ctx, request.At.Incarnation)
 	if err != nil {
-		return 0, err
+		return reply, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, sightLimit)
 	defer cancel()
@@ -121,8 +122,12 @@ func (c *Service) Sight(ctx context.Context, request hostapi.Sighting) (time.Dur
 	s.work.Wait()
 	c.sightings.Store(request.Name, s)
 	time.AfterFunc(hostapi.DumpLife, func() { c.sightings.Delete(request.Name) })
-	c.Backlog.Admission.Note(s.cost())
-	return s.cost(), nil
+	for _, g := range s.glanced {
+		reply.Waiting = append(reply.Waiting, g.waiting)
+	}
+	reply.Cost = s.cost()
+	c.Backlog.Admission.Note(reply.Cost)
+	return reply, nil
 }
 
 // cost shares the glances' CPU among their hosts. So one busy host of a large fleet keeps nobody waiting, until it falls behind.
@@ -203,6 +208,10 @@ func (s *sighting) dropFormerServers(ctx context.Context, roots []Root) {
 // TakeNow takes a snapshot with no breakpoint and no pause, and lists its hit, which is in the first root. It returns once that can be read.
 // Check reads it first. If that fails, so does TakeNow, and nothing is stored or listed.
 func (c *Service) TakeNow(ctx context.Context, by floor.Holder, hit api.Hit, check func() error, roots ...Root) (api.Hit, error) {
+	c.Backlog.Admission.AwaitNow(ctx, by.User)
+	if ctx.Err() != nil {
+		return api.Hit{}, ctx.Err()
+	}
 	sight, cancel := context.WithTimeout(ctx, sightLimit)
 	defer cancel()
 	s := c.newSighting(hostapi.Start{Incarnation: roots[0].Incarnation})
@@ -210,6 +219,7 @@ func (c *Service) TakeNow(ctx context.Context, by floor.Holder, hit api.Hit, che
 		s.take(sight, c.Hosts.Find(root.Incarnation), root.request())
 	}
 	s.work.Wait()
+	c.Backlog.Admission.Note(s.cost())
 	s.dropFormerServers(sight, roots)
 	s.isUnheld, s.approval = true, make(chan bool, 1)
 	defer close(s.approval)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/delay"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/builds"
@@ -198,6 +199,7 @@ type Service struct {
 	copying   sync.Map // by hit, a channel that is closed once its snapshot can be read
 	sightings sync.Map // of *sighting, by name, until their verdicts
 	known     knownChunks
+	delays    delay.Ledger[hostapi.Work]
 	naming    sync.Once
 	name      string
 }

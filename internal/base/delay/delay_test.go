@@ -39,3 +39,16 @@ func TestAReplyGoesWithTheLastPassThatHoldsIt(t *testing.T) {
 		t.Errorf("the replies went as %q", released)
 	}
 }
+
+func TestASumFromElsewhereForgivesNoLaterWait(t *testing.T) {
+	var l Ledger[string]
+	l.Charge("a", 100, 150)
+	for _, step := range []struct {
+		change           func(string, time.Duration, time.Duration)
+		owed, asOf, want time.Duration
+	}{{l.Correct, 5, 120, 50}, {l.Correct, 10, 150, 10}, {l.Raise, 5, 150, 10}, {l.Raise, 70, 150, 70}} {
+		if step.change("a", step.owed, step.asOf); l.Owed("a", 150) != step.want {
+			t.Errorf("after a sum of %v it owes %v, and not %v", step.owed, l.Owed("a", 150), step.want)
+		}
+	}
+}

@@ -34,16 +34,48 @@ func (l *Ledger[Request]) Owed(r Request, now time.Duration) time.Duration {
 func (l *Ledger[Request]) Charge(r Request, from, to time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.debts == nil {
-		l.debts = map[Request]debt{}
-	}
-	if (to - l.swept).Abs() > time.Second {
-		maps.DeleteFunc(l.debts, func(_ Request, d debt) bool { return d.at(from) == 0 })
-		l.swept = to
-	}
+	l.sweep(from)
 	if last := l.debts[r]; to > last.asOf {
 		l.debts[r] = debt{last.at(from) + to - max(from, last.asOf), to}
 	}
+}
+
+// sweep forgets, now and then, the requests that owe nothing. It needs l.mu.
+func (l *Ledger[Request]) sweep(now time.Duration) {
+	if l.debts == nil {
+		l.debts = map[Request]debt{}
+	}
+	if (now - l.swept).Abs() > time.Second {
+		maps.DeleteFunc(l.debts, func(_ Request, d debt) bool { return d.at(now) == 0 })
+		l.swept = now
+	}
+}
+
+// Raise makes a request's sum at least some amount.
+func (l *Ledger[Request]) Raise(r Request, owed, asOf time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sweep(asOf)
+	if owed > l.debts[r].at(asOf) {
+		l.debts[r] = debt{owed, asOf}
+	}
+}
+
+// Correct replaces a request's sum with a better one, unless a later wait has been charged.
+func (l *Ledger[Request]) Correct(r Request, owed, asOf time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if last, isKnown := l.debts[r]; isKnown && last.asOf <= asOf {
+		l.debts[r] = debt{owed, asOf}
+	}
+}
+
+// HasWaited reports whether a request has been charged lately.
+func (l *Ledger[Request]) HasWaited(r Request) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, isKnown := l.debts[r]
+	return isKnown
 }
 
 // A Holds counts the passes that delay each request's reply. It is safe for concurrent use, and its zero value is ready.

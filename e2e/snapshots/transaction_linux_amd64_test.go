@@ -1,0 +1,79 @@
+package snapshots
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/fleettest"
+)
+
+// startTeller puts the front on the first host, and a store on each of the others.
+func startTeller(t *testing.T, config fleettest.Config) atlas {
+	a := atlas{Fleet: rig.Start(t, config)}
+	for i, host := range a.Hosts {
+		group, role := "store", fmt.Sprint("store", i-1)
+		if i == 0 {
+			group, role = "front", "front"
+		}
+		rig.Must(host.Launch(group, role, rig.Program(rig.Lull(), "e2e/snapshots/testdata/teller", "--debug-main", "-trimpath"), role, a.Dir))
+		rig.Until(t, role+" listens", func() bool { return a.address(role) != "" })
+	}
+	return a
+}
+
+func (a atlas) transact(query string) {
+	rig.Check(a.T, rig.Must(http.Get(fmt.Sprintf("http://%s/?stores=%d&%s", a.address("front"), len(a.Hosts)-1, query))).Body.Close())
+}
+
+// isTransactionSpared captures each of a transaction's calls, which may be delayed by 3 ms in all. It reports whether that has left any unread.
+func isTransactionSpared(t *testing.T, rows, relays, stores int) bool {
+	a := startTeller(t, fleettest.Config{Hosts: 1 + stores, CoordinatorArgs: []string{"--snapshot-wait", "2ms"}, Proxies: true})
+	b := rig.Ask[api.Breakpoint](a.Admin, "break", "store", "main.write", "--capture")
+	a.Network.Set("h1", fleettest.Conditions{Delay: 4 * time.Millisecond}) // so each reply is held for its caller's copy
+	a.transact(fmt.Sprintf("rows=%d&relays=%d", rows, relays))
+	awaitHit(a.Admin, b.ID, rows-1)
+	return slices.ContainsFunc(awaitHits(a.Admin, b.ID), func(h api.Hit) bool { return strings.Contains(fmt.Sprint(h), "already delayed its request") })
+}
+
+func TestATransactionOfManyCallsIsDelayedOnlySoLongInAll(t *testing.T) {
+	t.Parallel()
+	for _, relays := range []int{0, 2} {
+		equal(t, fmt.Sprintf("whether some calls through %d relays were spared", relays), isTransactionSpared(t, 100, relays, 1), true)
+	}
+}
+
+func TestATransactionOverManyHostsIsDelayedOnlySoLongInAll(t *testing.T) {
+	t.Parallel()
+	var showed error
+	if !isTransactionSpared(t, 3, 0, 3) {
+		showed = errors.New("each host delayed its call as if that were the first")
+	}
+	knownbug.Expect(t, "many-hosts-delay-transaction", showed)
+}
+
+func TestAGoroutineOnACoreHasItsStackOrIsOnlyCalledRunning(t *testing.T) {
+	t.Parallel()
+	a := startTeller(t, fleettest.Config{Hosts: 2})
+	for _, pauses := range []bool{false, true} {
+		b := rig.Ask[api.Breakpoint](a.Admin, "break", "store", "main.write", "--snapshot", fmt.Sprint("--pause=", pauses))
+		a.transact("rows=1&spin=1")
+		stacks := rig.Ask[api.GoroutineList](a.Admin, "goroutines", "front", "--hit", awaitStored(a.Admin, awaitHits(a.Admin, b.ID)[0]).ID).Stacks
+		hasStack := slices.ContainsFunc(stacks, func(s api.GoroutineStack) bool {
+			return slices.ContainsFunc(s.Frames, func(f api.Frame) bool { return f.Function == "main.spin" })
+		})
+		isBare := slices.ContainsFunc(stacks, func(s api.GoroutineStack) bool {
+			return s.State == "running" && !slices.ContainsFunc(s.Frames, func(f api.Frame) bool { return f.Function != "" })
+		})
+		if !hasStack && (pauses || !isBare) {
+			t.Errorf("with --pause=%v the goroutines are %+v", pauses, stacks)
+		}
+	}
+}
