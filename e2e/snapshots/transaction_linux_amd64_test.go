@@ -30,7 +30,9 @@ func startTeller(t *testing.T, config fleettest.Config) atlas {
 }
 
 func (a atlas) transact(query string) {
-	rig.Check(a.T, rig.Must(http.Get(fmt.Sprintf("http://%s/?stores=%d&%s", a.address("front"), len(a.Hosts)-1, query))).Body.Close())
+	response, err := http.Get(fmt.Sprintf("http://%s/?stores=%d&%s", a.address("front"), len(a.Hosts)-1, query))
+	rig.Check(a.T, err)
+	rig.Check(a.T, response.Body.Close())
 }
 
 // isTransactionSpared captures each of a transaction's calls, which may be delayed by 3 ms in all. It reports whether that has left any unread.

@@ -25,8 +25,6 @@ const (
 
 // A hook gives up after this many naps with no sign of life from an agent. It
 // counts naps, not time, so that being frozen costs it only one.
-//
-//nolint:unused // the assembly uses them
 const (
 	napNanoseconds = 100_000_000
 	patientNaps    = 50
