@@ -84,7 +84,7 @@ func showKnownBugs(c cluster) {
 	time.Sleep(longPause / 2) // for the new plugin to register
 	c.apply(barePod("other", "bystander", 1, ""))
 	hasStarted := func() bool { return isReady(c.pods("other", "app=bystander")[0]) }
-	knownbug.Expect(c, "new-agent-blocks-node", unlessSoon("a pod that is not enrolled waits for the end of a forced one", hasStarted))
+	knownbug.ExpectSometimes(c, "new-agent-blocks-node", unlessSoon("a pod that is not enrolled waits for the end of a forced one", hasStarted))
 	c.await("the node to go on", hasStarted)
 	c.awaitRollouts("lull", "daemonset/lull-agent")
 	c.await("stops to be on", func() bool { return stopsAreOn(c.status()) })

@@ -11,4 +11,4 @@ Found by a model tester of Kubernetes. While some container was stopping, the ag
 **Cost.** The agent's pod has a service account that may list pods and events. While the plugin waits, new enrolled pods wait in `Init`, and a container that restarts is outside the fleet, and is named.
 
 **Test.** `TestContainersThatAreBeingStoppedAreFound` and `TestThePluginRegistersOnlyOnceNothingIsStopping` in internal/kube/node.
-What is left is open, and shown by `TestShop`, in its step "known bugs". It needs a cluster.
+What is left is open. `TestShop` tries a forced deletion in its step "known bugs", which did not show it in one run.
