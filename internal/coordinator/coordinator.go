@@ -192,7 +192,7 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated
 	c.roster = roster.New(roster.Config{
 		Ctx: c.ctx, Address: c.address, Everywhere: port.Address().Addr().IsUnspecified(), Unsure: unsure, UnreachableIsGone: config.UnreachableIsGone,
 		Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Recoveries: &c.recoveries, Clock: c.clock, Tickets: c.tickets,
-		DB: c.db, Mark: c.term.Mark, Committed: &c.member.Applied, IsAlone: c.term.IsAlone, Outdated: outdated,
+		DB: c.db, Mark: c.term.Mark, Committed: &c.member.Applied, IsAlone: c.term.IsAlone, Outdated: outdated, HasTicket: config.Join != "",
 		Caller: func(ctx context.Context) roster.Caller {
 			who := access.CallerOf(ctx)
 			return roster.Caller{Claim: who.Claim, Session: who.Session, From: who.From}

@@ -96,6 +96,7 @@ func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
 	if config.Restore == "" {
 		restore.NotePlainStart(config.Home, db, join != nil)
 	}
+	restore.BeginMissingEra(config.Home, db)
 	m := &member{config: config}
 	m.port, err = listen(db, config.Listen, config.Home)
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/admin"
-	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/restore"
@@ -75,28 +74,13 @@ func (m *member) refuse(ctx context.Context, term *replica.Term, why string) (er
 	return nil
 }
 
-// onceSure adds to a guard that a lone coordinator with a ticket changes nothing before a host has called. Others may have
-// joined it since its disk was written, and it would then drop the change when it hears from them.
+// onceSure adds to a guard that a coordinator changes nothing while it may be one of several without knowing it.
 func (c *coordinator) onceSure(guard rpc.Guard) rpc.Guard {
-	return c.unlessInDoubt(guard, func() bool { return c.recoveries.MayLack(c.orders.Get(), c.hosts) })
-}
-
-// onceKnownHostsAreSure is onceSure for the call that a fleet's first host needs.
-func (c *coordinator) onceKnownHostsAreSure(guard rpc.Guard) rpc.Guard {
-	return c.unlessInDoubt(guard, func() bool { return len(c.recoveries.Unheard(c.orders.Get(), c.hosts)) > 0 })
-}
-
-func (c *coordinator) unlessInDoubt(guard rpc.Guard, awaitsHosts func() bool) rpc.Guard {
 	return func(r *http.Request) (context.Context, error) {
 		ctx, err := guard(r)
-		if err == nil && c.member.config.Join != "" && !c.recoveries.Vouched() && awaitsHosts() {
-			awaited := "a host"
-			if unheard := c.recoveries.Unheard(c.orders.Get(), c.hosts); len(unheard) > 0 {
-				awaited = "one of its earlier hosts (" + hosts.NameSome(unheard) + ")"
-			}
-			return ctx, rpc.Errorf(rpc.Unavailable, "the coordinator has a ticket, but its disk knows of no other coordinator and may be old, so it changes nothing until %s "+
-				"or another coordinator calls it; run `lull forget` for hosts that are gone, or start it without the ticket if it is the only one", awaited)
+		if err != nil {
+			return ctx, err
 		}
-		return ctx, err
+		return ctx, c.recoveries.RefuseInDoubt(c.orders.Get(), c.hosts)
 	}
 }

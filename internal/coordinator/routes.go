@@ -77,9 +77,9 @@ func (c *coordinator) routes() http.Handler {
 	api.Set.Handle(mux, limit, c.atWork(c.stacks.OnceStopped(debug)), c.stacks.Set)
 
 	admin := c.userWith(api.RoleAdmin)
-	api.Invite.Handle(mux, limit, c.onceKnownHostsAreSure(admin), c.admin.Invite)
+	api.Invite.Handle(mux, limit, c.onceSure(admin), c.admin.Invite)
 	api.Revoke.Handle(mux, limit, c.onceSure(admin), c.admin.Revoke)
-	api.Forget.Handle(mux, limit, admin, confirmed(c, c.admin.Forget))
+	api.Forget.Handle(mux, limit, c.onceSure(admin), confirmed(c, c.admin.Forget))
 	api.ReportOutside.Handle(mux, hostapi.MaxRequestBytes, admin, c.status.ReportOutside)
 	api.CatchUp.Handle(mux, limit, c.onceSure(admin), c.admin.CatchUp)
 	api.GetAudit.Handle(mux, limit, admin, c.importer.GetAudit)

@@ -30,6 +30,11 @@ const eraKey, seedsKey = "era", "addresses"
 // Detach makes a copy of a member's state, such as a backup, that of a lone member in a new era, which is later than the given one.
 func Detach(tx *store.Tx, after int64) {
 	dropMembers(tx)
+	BeginEra(tx, after)
+}
+
+// BeginEra is Detach for a state that names no other member.
+func BeginEra(tx *store.Tx, after int64) {
 	eras.Put(tx, eraKey, max(after+1, Era(tx)+1, time.Now().UnixMilli()))
 	unproven.Put(tx, eraKey, true)
 }

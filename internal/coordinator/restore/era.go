@@ -5,13 +5,18 @@
 package restore
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"time"
 
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/replica"
+	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -23,6 +28,7 @@ const (
 	firstKey    = "key"      // the name of that key
 	outdatedKey = "outdated" // why it must not be answered from
 	gapKey      = "gap"      // what may be missing since the last new era
+	eraKey      = "era"      // the gap comes from a release that has eras between coordinators
 	backupKey   = "backup"   // the id of the backup that it was last restored from
 )
 
@@ -60,8 +66,20 @@ func beginEra(tx *store.Tx, orders hostapi.Orders, action, gap string) (ended []
 	intents.Store(tx, orders)
 	facts.Delete(tx, outdatedKey)
 	facts.Put(tx, gapKey, gap)
+	facts.Put(tx, eraKey, "yes")
 	access.AppendAudit(access.Administrator, action, gap)(tx)
 	return ended
+}
+
+// BeginMissingEra gives a lone coordinator the era that its restore by the fifth release did not begin. Those that were lost before
+// that restore could otherwise depose it. One of several cannot do this, since it would no longer hear the members that are yet to be upgraded.
+func BeginMissingEra(h home.Home, db *store.DB) {
+	lacksEra, _ := store.Read(db, func(tx *store.Tx) bool { // the disk reports its own trouble
+		return Gap(tx) != "" && facts.At(tx, eraKey) == "" && replica.Era(tx) == 0 && !replica.NamesOthers(tx)
+	})
+	if _, err := os.Stat(h.CoordinatorLog()); lacksEra && errors.Is(err, fs.ErrNotExist) {
+		_ = db.Update(func(tx *store.Tx) { replica.BeginEra(tx, 0) }) // on a full disk, at the next start
+	}
 }
 
 func timeText(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") }

@@ -41,6 +41,9 @@ func (r *Roster) Join(ctx context.Context, request hostapi.JoinRequest) (hostapi
 	if err := r.awaitAdmission(ctx, request.Name); err != nil {
 		return hostapi.Welcome{}, err
 	}
+	if err := r.config.Recoveries.RefuseInDoubt(r.config.Orders.Get(), r.config.Hosts); err != nil {
+		return hostapi.Welcome{}, err
+	}
 	link, err := r.enroll(ctx, request, address)
 	if err != nil {
 		return hostapi.Welcome{}, err

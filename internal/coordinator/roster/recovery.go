@@ -34,6 +34,7 @@ type Recoveries struct {
 	changed notify.Signal
 
 	unsure  atomic.Bool // only the hosts can tell whether the disk is old
+	invited atomic.Bool // the coordinator has a ticket
 	vouched atomic.Bool // some host from before has found nothing missing
 	called  atomic.Bool // some host has called
 }
@@ -59,6 +60,20 @@ func (r *Recoveries) Unheard(orders *intents.Orders, table *hosts.Table) (names 
 
 // Vouched reports whether some host from before the start has joined.
 func (r *Recoveries) Vouched() bool { return r.vouched.Load() }
+
+// RefuseInDoubt fails for a lone coordinator with a ticket, until a host from before its start has called. Other coordinators may have
+// joined it since its disk was written, and it would drop any change when it hears from them. A new host knows nothing about that.
+func (r *Recoveries) RefuseInDoubt(orders *intents.Orders, table *hosts.Table) error {
+	if !r.invited.Load() || !r.unsure.Load() || r.Vouched() {
+		return nil
+	}
+	awaited := "another coordinator"
+	if unheard := r.Unheard(orders, table); len(unheard) > 0 {
+		awaited += " or one of its earlier hosts (" + hosts.NameSome(unheard) + ")"
+	}
+	return rpc.Errorf(rpc.Unavailable, "the coordinator has a ticket, but its disk knows of no other coordinator and may be old, "+
+		"so it changes nothing until %s calls it; if it is the only coordinator, start it without the ticket", awaited)
+}
 
 // MayLack reports whether some host, known or not, may have orders of which the coordinator has not heard.
 func (r *Recoveries) MayLack(orders *intents.Orders, table *hosts.Table) bool {

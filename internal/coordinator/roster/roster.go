@@ -33,6 +33,8 @@ type Config struct {
 	Everywhere bool            // it listens on every interface
 	// Unsure says that only the hosts can tell whether the disk is old.
 	Unsure bool
+	// HasTicket says that the coordinator is meant to be one of several.
+	HasTicket bool
 	// UnreachableIsGone drops a host that nobody can reach, even if it had services.
 	UnreachableIsGone bool
 	// GoneCheck, if it is set, gives the platform's word on a silent host.
@@ -113,6 +115,7 @@ func New(config Config) *Roster {
 		r.graceEnds = time.Now().Add(rejoinTime)
 	}
 	config.Recoveries.unsure.Store(config.Unsure)
+	config.Recoveries.invited.Store(config.HasTicket)
 	config.Recoveries.pending.Store(true)
 	return r
 }

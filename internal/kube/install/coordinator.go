@@ -70,7 +70,7 @@ func (c Cluster) RunCoordinator(ctx context.Context, own Coordinator) error {
 	// A disk may still have a home from an earlier installation.
 	h := home.Home(filepath.Join(own.Dir, fmt.Sprintf("coordinator-%s-%s", own.Name, secret.UID)))
 	command := exec.CommandContext(ctx, own.Command[0], own.Command[1:]...)
-	command.Env = append(os.Environ(), home.Variable+"="+string(h), "LULL_JOIN="+string(secret.Data["coordinator"]))
+	command.Env = append(os.Environ(), home.Variable+"="+string(h), "LULL_JOIN="+own.ticket(h, secret))
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	if len(secret.Data) == 0 {
@@ -84,6 +84,14 @@ func (c Cluster) RunCoordinator(ctx context.Context, own Coordinator) error {
 		return nil
 	}
 	return err
+}
+
+// ticket returns the one to start with. An only coordinator that has its key gets none, or it would wait to hear whether others have joined it.
+func (own Coordinator) ticket(h home.Home, secret *core.Secret) string {
+	if _, err := os.Stat(h.Identity()); err == nil && len(own.Addresses) == 1 {
+		return ""
+	}
+	return string(secret.Data["coordinator"])
 }
 
 // resolvesTo asks the cluster's DNS. A pod's own hosts file has its whole name, so the search path must add the cluster's domain.
