@@ -18,7 +18,10 @@ import (
 	"lull.example/lull/internal/fleettest"
 )
 
-var changeRuns = flag.Int("changes", len(changes), "how many changes of the coordinators are struck by a fault, each in a fleet of its own")
+var (
+	changeRuns = flag.Int("changes", len(changes), "how many changes of the coordinators are struck by a fault, each in a fleet of its own")
+	cutRuns    = flag.Int("cuts", 0, "how many more are struck by a cut of the network; this needs root, nft, and a network namespace of its own")
+)
 
 // A change of a fleet's coordinators. Begin returns those that have yet to catch up. No other may lose its disk, since that would be a second loss.
 var changes = []struct {
@@ -134,20 +137,38 @@ func (c *changing) strike(newcomers []*fleettest.Daemon) {
 	rig.Check(c.T, victim.Restart())
 }
 
+// cut parts a coordinator from one other, from both, or from the host too. Half the time another fault strikes meanwhile.
+func (c *changing) cut(newcomers []*fleettest.Daemon) {
+	all := slices.Clone(c.Coordinators)
+	c.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	victim, from, way := all[0], append(all[1:], c.Hosts[0].Daemon)[:1+c.IntN(3)], min(fleettest.Way(c.IntN(5)), fleettest.BothWays)
+	c.T.Logf("%s: cut from %d others, of which the first is %s, in way %d", victim.Name, len(from), from[0].Name, way)
+	c.dawdle()
+	heal := rig.Must(victim.Block(from, way, ""))
+	defer func() { rig.Check(c.T, heal()) }()
+	if c.IntN(2) == 0 {
+		c.strike(newcomers)
+	}
+	time.Sleep(time.Duration(c.IntN(1000<<c.IntN(5))) * time.Millisecond) // up to 16 s, for which a member loses its place
+}
+
 func TestEveryChangeOfCoordinatorsOutlivesAFault(t *testing.T) {
 	t.Parallel()
-	for run := range *changeRuns {
-		change := changes[run%len(changes)]
+	for run := range *changeRuns + *cutRuns {
+		change, isCut, fault := changes[run%len(changes)], run >= *changeRuns, (*changing).strike
+		if isCut {
+			fault = (*changing).cut
+		}
 		t.Run(fmt.Sprint(change.name, "-", run), func(t *testing.T) {
 			t.Parallel()
 			c := &changing{
-				counters: counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1, Coordinators: change.coordinators})},
+				counters: counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1, Coordinators: change.coordinators, GroupByPort: isCut})},
 				Rand:     rand.New(rand.NewPCG(*faultSeed, uint64(run))),
 			}
 			c.startWriting()
 			defer func() { c.stopWriting() }()
 			rig.Until(t, "users are invited", func() bool { return c.auditHas("debug user2") })
-			c.strike(change.begin(c))
+			fault(c, change.begin(c))
 			c.awaitStatus("three are ready", func(s api.Status) bool {
 				return len(slices.DeleteFunc(s.Coordinators, func(c api.Coordinator) bool { return !c.Ready })) == 3
 			})
