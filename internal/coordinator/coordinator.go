@@ -113,6 +113,8 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 		return err
 	}
 	c.openRoster(config, m.port, outdated)
+	recalled := c.orders.Get() // the key's file may have had later revocations than the database
+	c.orders.Remove(func(_ int, intent hostapi.Intent) bool { return c.tickets.IsByRevoked(intent, recalled) })
 
 	var background sync.WaitGroup
 	defer background.Wait()

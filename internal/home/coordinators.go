@@ -44,19 +44,19 @@ func (h Home) ClientFor(t ticket.Ticket) *rpc.Client {
 	return rpc.NewGroupClient(t.Addresses(), h.Coordinators(t.Coordinator), t.Coordinator, t.Secret, remember)
 }
 
-// AdministratorsClient is Client for a reader. In a coordinator's home it uses the fleet's key, if a user has logged in there.
+// AdministratorsClient is Client for a reader. In a coordinator's home it makes that home's own ticket, which no revocation ends, whoever has logged in there.
 func (h Home) AdministratorsClient() (*rpc.Client, error) {
 	login, err := h.Ticket()
 	if err != nil {
 		return nil, err
 	}
-	if login.Role() != api.RoleAdmin && exists(h.Identity()) {
+	if exists(h.Identity()) {
 		issuer, err := ticket.OpenIssuer(h.Identity())
 		if err != nil {
 			return nil, err
 		}
 		if issuer.Identity.Fingerprint == login.Coordinator {
-			login.Secret = issuer.Issue(login.Address, ticket.Claim{User: api.User{Name: "lull.reader", Role: api.RoleAdmin}}).Secret
+			login.Secret = issuer.Issue(login.Address, ticket.Claim{User: api.User{Name: "admin", Role: api.RoleAdmin}}).Secret
 		}
 	}
 	return h.ClientFor(login), nil

@@ -9,7 +9,9 @@ import (
 	"syscall"
 	"time"
 
+	"lull.example/lull/internal/agent"
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/session"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/family"
 	"lull.example/lull/internal/inject/freeze"
@@ -18,12 +20,15 @@ import (
 // grace is how long a process has between SIGTERM and SIGKILL.
 const grace = 5 * time.Second
 
-// endAll sends SIGTERM to each process group that find returns, and SIGKILL once they have had grace by the stopwatch.
-// It reports whether they are gone, before they have outlasted SIGKILL by as long again.
-func (c *children) endAll(watch *stopwatch, find func(first bool) (groups map[int]bool)) bool {
+// daemonGrace outlasts the time that a watchdog gives its agent to hand over its hits and leave.
+const daemonGrace = 2*grace + agent.FrozenPatience + session.LeavePatience
+
+// endAll sends SIGTERM to each process group that find returns, and SIGKILL once they have had patience by the stopwatch.
+// It reports whether they are gone, before they have outlasted SIGKILL by grace.
+func (c *children) endAll(watch *stopwatch, patience time.Duration, find func(first bool) (groups map[int]bool)) bool {
 	asked := map[int]bool{}
 	for killed := (time.Time{}); killed.IsZero() || time.Since(killed) < grace; time.Sleep(pollPeriod) {
-		if killed.IsZero() && watch.elapsed() > grace {
+		if killed.IsZero() && watch.elapsed() > patience {
 			killed = time.Now()
 		}
 		c.mu.Lock() // no pid is reaped, and so none is used again
@@ -47,7 +52,7 @@ func (c *children) endAll(watch *stopwatch, find func(first bool) (groups map[in
 // endServices ends each child and orphan that is not spared, with all that it has started.
 // What a service starts in order to shut down is left to it.
 func (c *children) endServices(watch *stopwatch, spared func(pid int) bool) {
-	c.endAll(watch, func(first bool) map[int]bool { return groupsBelow(spared, first, anyProcess) })
+	c.endAll(watch, grace, func(first bool) map[int]bool { return groupsBelow(spared, first, anyProcess) })
 }
 
 // isFreezer reports whether an orphan is one that an earlier agent has left to the present one.
@@ -59,13 +64,13 @@ func isFreezer(pid int) bool {
 
 // endDaemons ends each child and orphan that is not spared. A daemon ends its own children, in its own order.
 func (c *children) endDaemons(spared func(pid int) bool) {
-	c.endAll(startStopwatch(), func(bool) map[int]bool { return groupsBelow(spared, false, anyProcess) })
+	c.endAll(startStopwatch(), daemonGrace, func(bool) map[int]bool { return groupsBelow(spared, false, anyProcess) })
 }
 
 // endService ends one child's process group, and what it has left in others as a daemon does. Either may outlive the child.
 // What it starts in order to shut down is left to it.
 func (c *children) endService(watch *stopwatch, child *child, name string) (ended bool) {
-	return c.endAll(watch, func(first bool) map[int]bool { return c.groupsOf(child, name, first) })
+	return c.endAll(watch, grace, func(first bool) map[int]bool { return c.groupsOf(child, name, first) })
 }
 
 // groupsOf is groupsBelow for one service. It needs c.mu.

@@ -129,16 +129,17 @@ func (c *Service) Revoke(ctx context.Context, owner api.User) (api.Revocation, e
 	slices.Sort(result.Hosts)
 	c.Roster.Change(func(orders *hostapi.Orders) { c.Tickets.Revoke(owner, orders) })
 	detail := owner.Name
-	var doubt error
 	if owner.Role == api.RoleHost {
 		detail = strings.TrimSpace("host tickets " + owner.Name)
-	} else {
+	}
+	c.Audit.Note(access.CallerOf(ctx).Name, "revoke", detail) // before the waits, which the term may not outlast
+	var doubt error
+	if owner.Role != api.RoleHost {
 		// This also takes the breakpoints that do not name their ticket, and waits for the fleet to run.
 		c.Pauses.Evict(ctx, floor.Evict{Why: access.RevokedNote, Match: func(who floor.Holder) bool { return strings.EqualFold(who.User, owner.Name) }})
 		result.Warning, doubt = c.doubtName(owner.Name)
 	}
 	c.Hosts.AwaitApplied(ctx, c.Orders.Get().Version)
-	c.Audit.Note(access.CallerOf(ctx).Name, "revoke", detail)
 	isOnHost := slices.ContainsFunc(c.Hosts.Connected(), func(link *hosts.Link) bool { return !link.IsSilent() })
 	isWithKey := maps.Equal(c.Tickets.Issuer.Revocations(), c.Orders.Get().Revocations)
 	if trouble := c.DB.Trouble(); trouble != nil && !isOnHost && !isWithKey {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -81,10 +82,24 @@ func (m *Member) guardEra(r *http.Request) (context.Context, error) {
 	return ctx, err
 }
 
+// namesNoEra is a key in the context of a call from the fifth release.
+type namesNoEra struct{}
+
+// refuseStranger lets a call from the fifth release through only from a member of this era's group, as while a fleet goes back to that release.
+func (m *Member) refuseStranger(ctx context.Context, request any) error {
+	if ctx.Value(namesNoEra{}) == nil || m.era == 0 || slices.Contains(m.expected(), string(request.(raft.WithRPCHeader).GetRPCHeader().Addr)) {
+		return nil
+	}
+	return errOtherEra
+}
+
 // guardRaft also refuses a call for another member, or else one that two addresses reach would count twice.
 func (m *Member) guardRaft(r *http.Request) (context.Context, error) {
+	if envelopeOf(r) == (envelope{}) {
+		return m.Guard(r.WithContext(context.WithValue(r.Context(), namesNoEra{}, true)))
+	}
 	ctx, err := m.guardEra(r)
-	if to := envelopeOf(r).To; err == nil && to != "" && to != m.config.Address {
+	if to := envelopeOf(r).To; err == nil && to != m.config.Address {
 		return nil, rpc.Errorf(rpc.Unavailable, "this coordinator is %s, and not %s", m.config.Address, to)
 	}
 	return ctx, err

@@ -156,7 +156,7 @@ func (m *Member) poll(ctx context.Context, addresses []string) map[string]answer
 		calls.Go(func() {
 			a, err := askStanding.Call(ctx, m.client(address), m.config.Address)
 			switch {
-			case err == nil && a.Era == m.era:
+			case err == nil && (a.Era == m.era || a.Address == "" && slices.Contains(m.expected(), address)): // see refuseStranger
 				mu.Lock()
 				defer mu.Unlock()
 				answers[cmp.Or(a.Address, address)] = a

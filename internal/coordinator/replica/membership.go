@@ -92,7 +92,9 @@ func (m *Member) admit(ctx context.Context, address string) (api.None, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinLimit)
 	defer cancel()
-	a, err := askStanding.Call(ctx, m.client(address), m.config.Address)
+	fresh := m.dial(address) // an older connection may yet fail for a cut that is over
+	defer fresh.Close()
+	a, err := askStanding.Call(ctx, fresh, m.config.Address)
 	if ctx.Err() != nil { // it may only be slow, and asks again
 		return api.None{}, ctx.Err()
 	}

@@ -14,6 +14,7 @@ import (
 
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 )
 
@@ -97,4 +98,18 @@ func TestAMemberThatAnswersSlowlyIsReady(t *testing.T) {
 		})
 	}
 	g.awaitReady(2)
+}
+
+func TestAnOldConnectionsFailureTurnsNoJoinerAway(t *testing.T) {
+	g := newGroup(t, 1, 0)
+	founder := g.nodes[0].member.Load()
+	g.nodes[0].refuse(func(_, call string) bool { return call == "admit" })
+	joiner := g.add()
+	g.until("it answers", func() bool { return joiner.routes.Load() != nil })
+	founder.mu.Lock()
+	founder.clients[route{address: joiner.address}] = founder.dial("127.0.0.1:0")
+	founder.mu.Unlock()
+	if _, err := founder.admit(t.Context(), joiner.address); rpc.CodeOf(err) == rpc.Invalid {
+		t.Errorf("it is refused for good: %v", err)
+	}
 }

@@ -139,7 +139,7 @@ func (t *Term) commit(change func(*store.Tx)) error {
 		change(tx)
 		commitCounts.Put(tx, t.id, t.count.Load()+1)
 		if t.count.Load() == 0 {
-			lastTerm.Put(tx, "id", t.id)
+			noteTerm(tx, t.id)
 		}
 	}
 	var err error

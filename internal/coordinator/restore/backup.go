@@ -44,6 +44,8 @@ type Backups struct {
 	Audit *access.Audit
 	// LacksFiles reports whether this disk has yet to fetch some from the other coordinators.
 	LacksFiles func() bool
+	// Check mends a file that is damaged, by its name in the home, or else fails.
+	Check func(ctx context.Context, name string) error
 
 	open sync.Map // of *stream, by id
 }
@@ -93,7 +95,7 @@ func (b *Backups) write(to io.Writer, id string) error {
 	if err != nil {
 		return err
 	}
-	a := archive{Writer: tar.NewWriter(packed), home: b.Home, at: time.Now()}
+	a := archive{Writer: tar.NewWriter(packed), home: b.Home, at: time.Now(), check: func(name string) error { return b.Check(b.Ctx, name) }}
 	a.addBytes(b.Home.Path(idFile), []byte(id))
 	a.addBytes(b.Home.Identity(), b.Key)
 	// The files come after the database, so they have all that it names, but for any that has been discarded since.
@@ -112,9 +114,10 @@ func (b *Backups) write(to io.Writer, id string) error {
 // An archive keeps its first error, and does nothing after it.
 type archive struct {
 	*tar.Writer
-	home home.Home
-	at   time.Time
-	err  error
+	home  home.Home
+	at    time.Time
+	check func(name string) error
+	err   error
 }
 
 func (a *archive) add(path string, size int64, changed time.Time, write func(io.Writer) (int64, error)) {
@@ -157,6 +160,10 @@ func (a *archive) addTree(path string) error {
 }
 
 func (a *archive) copyFile(path string) error {
+	name, err := filepath.Rel(string(a.home), path)
+	if err = cmp.Or(err, a.check(filepath.ToSlash(name))); err != nil {
+		return err
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return err

@@ -64,6 +64,7 @@ func beginEra(tx *store.Tx, orders hostapi.Orders, action, gap string) (ended []
 	orders.Intents = orders.Intents.Without(ended...)
 	orders.Commit = hostapi.Commit{Era: max(orders.Commit.Era+1, time.Now().UnixMilli())}
 	intents.Store(tx, orders)
+	replica.EndStreak(tx)
 	facts.Delete(tx, outdatedKey)
 	facts.Put(tx, gapKey, gap)
 	facts.Put(tx, eraKey, "yes")

@@ -20,6 +20,7 @@ import (
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/replica"
+	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/ticket"
 )
@@ -153,6 +154,7 @@ func goOnAlone(db *store.DB, catchUp func(*store.Tx), lastEra int64, action, gap
 	return db.Update(func(tx *store.Tx) {
 		catchUp(tx)
 		replica.Detach(tx, lastEra)
+		roster.NoteRestored(tx, intents.Stored(tx).Roster)
 		beginEra(tx, intents.Stored(tx), action, gap)
 	})
 }

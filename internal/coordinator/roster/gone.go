@@ -72,6 +72,9 @@ func (r *Roster) askPlatform(ctx context.Context, s silence) {
 	if r.config.GoneCheck == nil || s.member.Boot.ID == "" { // an earlier release enrolled it
 		return
 	}
+	if s.link == nil && r.isRestored(s.id) { // it may serve in a later boot than the roster names
+		return
+	}
 	var lastAnswer string
 	for ctx.Err() == nil {
 		err := r.checkEnded(ctx, s)

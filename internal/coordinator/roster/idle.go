@@ -9,6 +9,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -21,8 +22,9 @@ const idleAfter = 1500 * time.Millisecond
 var idleTable = store.Table[idleness]("idle-hosts") // by id
 
 type idleness struct {
-	Since time.Time `json:"since"`
-	Peers []int     `json:"peers"` // the ids on the host's copy of the roster
+	Since  time.Time `json:"since"`
+	Peers  []int     `json:"peers"`  // the ids on the host's copy of the roster
+	Streak uint64    `json:"streak"` // see replica.Streak
 }
 
 // An idleRecord is this leader's knowledge of one host's entry in the idleTable.
@@ -80,8 +82,11 @@ func (r *Roster) storeIfIdle(link *hosts.Link) {
 	if time.Since(record.stirred) < idleAfter || slices.Equal(peers, record.peers) {
 		return
 	}
+	since := time.Now().Add(-link.Unheard())
 	record.isErased, record.peers = false, peers // even a write that fails may have been made
-	_ = idleTable.Save(r.config.DB, store.Key(uint64(link.ID)), idleness{time.Now().Add(-link.Unheard()), peers})
+	_ = r.config.DB.Update(func(tx *store.Tx) {
+		idleTable.Put(tx, store.Key(uint64(link.ID)), idleness{since, peers, replica.Streak(tx)})
+	})
 }
 
 func (r *Roster) forgetIdleness(id int) {
@@ -100,7 +105,13 @@ func (r *Roster) lastWordOf(id int, link *hosts.Link) lastWord {
 	if link != nil {
 		return lastWord{r.config.Hosts.InventoryOf(link), link.Peers(), time.Now().Add(-link.Unheard())}
 	}
-	stored, _ := idleTable.Load(r.config.DB, store.Key(uint64(id))) // without it, the host may have any services
+	var stored idleness
+	_ = r.config.DB.View(func(tx *store.Tx) { // without it, the host may have any services
+		entry := idleTable.At(tx, store.Key(uint64(id)))
+		if entry.Streak != 0 && entry.Streak == replica.Streak(tx) {
+			stored = entry
+		}
+	})
 	if r.config.Unsure || r.config.IsAlone() {
 		stored = idleness{}
 	}

@@ -123,6 +123,7 @@ func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, addres
 		link.End()
 		return nil, err
 	}
+	r.noteRejoined(link.ID)
 	r.config.Hosts.Add(link, request.Inventory)
 	r.config.Clock.Join(hostapi.ClockID(link.ID), address)
 	return link, nil
@@ -155,7 +156,7 @@ func (r *Roster) chooseName(ctx context.Context, request hostapi.JoinRequest, ad
 			if !request.AnyName {
 				return "", nil, rpc.Errorf(rpc.Invalid, "another agent is already called %q; choose another name with --name", name)
 			}
-		case id == 0 || r.isSameMachine(ctx, id, request, address) || !r.hadServices(id, rival):
+		case id == 0 || r.isSameMachine(ctx, id, request, address) || !r.hadServices(id, rival) || rival == nil && r.tookNameSinceBackup(id, name, request):
 			return name, rival, nil
 		case !request.AnyName: // the agent keeps trying, and has the name once that host has left
 			return "", nil, rpc.Errorf(rpc.Conflict,
