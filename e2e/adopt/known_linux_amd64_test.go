@@ -89,7 +89,14 @@ func TestManyPausesCutNoTransferOfManyBuffers(t *testing.T) {
 }
 
 func TestASocketTimesOutThoughPausesKeepComing(t *testing.T) {
-	rig.Check(t, pauseThroughout(t, "read-expires", "write-expires"))
+	rig.Check(t, disturb(t, []string{"read-expires", "write-expires"}, func(r site, haveEnded func() bool) {
+		for range 20 {
+			r.Admin.Do("pause")
+			r.Admin.Do("continue")
+			time.Sleep(100 * time.Millisecond)
+		}
+		knownbug.Expect(t, "pause-restarts-socket-timeout", showsIf(!haveEnded(), "a timeout of 1 s has not come in 2 s between pauses"))
+	}))
 }
 
 // Though a pause cuts these short, their counts are true.

@@ -23,20 +23,6 @@ type RestFrame struct {
 	Whole, NextAX, NextSI, NextDX uint64
 }
 
-// A SocketFrame is at the stack pointer of a thread that is sent to the SocketWaiter.
-type SocketFrame struct {
-	FinishFrame
-	Call   uint64 // the number of the one that was interrupted
-	Left   unix.Timespec
-	Polled unix.PollFd
-}
-
-// SocketWaiter is the address of a ppoll in every member, which waits in place of an interrupted call on a socket with a timeout.
-var SocketWaiter = hookAddress + offsetOf(linked.awaitSocket)
-
-// HasSocketWaiter reports whether a process has that code.
-func HasSocketWaiter(pid int) bool { return hasRoutine(pid, linked.awaitSocket, linked.finishLong) }
-
 // Finisher is the address of a system call in every member that does the rest of an
 // interrupted one. The code after it adds up the two results, and puts back the FinishFrame.
 var Finisher = hookAddress + offsetOf(linked.finish)

@@ -946,26 +946,6 @@ plain:
 	SUBQ $2, CX
 	JMP  CX
 
-// awaitSocket is SocketWaiter. Unless the wait times out or is interrupted, it goes back to the program's own SYSCALL.
-TEXT awaitSocket<>(SB), BARE, $0
-	SYSCALL
-	MOVQ  FinishFrame_IP(SP), CX
-	CMPQ  AX, $-EINTR
-	JEQ   done
-	TESTQ AX, AX
-	MOVQ  $-EAGAIN, AX
-	JEQ   done
-	MOVQ  SocketFrame_Call(SP), AX
-	SUBQ  $2, CX
-
-done:
-	MOVQ FinishFrame_DI(SP), DI
-	MOVQ FinishFrame_SI(SP), SI
-	MOVQ FinishFrame_DX(SP), DX
-	MOVQ FinishFrame_R10(SP), R10
-	MOVQ FinishFrame_SP(SP), SP
-	JMP  CX
-
 // finishLong is LongFinisher.
 TEXT finishLong<>(SB), BARE, $0
 call:
@@ -1002,6 +982,5 @@ DATA ·linked+routines_forking(SB)/8, $forking<>(SB)
 DATA ·linked+routines_vfork(SB)/8, $vfork<>(SB)
 DATA ·linked+routines_epollWait(SB)/8, $epollWait<>(SB)
 DATA ·linked+routines_timedWait(SB)/8, $timedWait<>(SB)
-DATA ·linked+routines_awaitSocket(SB)/8, $awaitSocket<>(SB)
 DATA ·linked+routines_finishLong(SB)/8, $finishLong<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

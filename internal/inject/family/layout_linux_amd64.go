@@ -56,7 +56,7 @@ type shared struct {
 // routines holds the addresses of the routines in hook_linux_amd64.s.
 type routines struct {
 	knock, consent, installs, vet, fork, finish, execute, forking, vfork *byte
-	epollWait, timedWait, awaitSocket, finishLong, end                   *byte
+	epollWait, timedWait, finishLong, end                                *byte
 }
 
 // linked is set by the assembly.

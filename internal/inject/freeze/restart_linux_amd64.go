@@ -31,7 +31,6 @@ func (p *process) hideInterruption(tid int) {
 		return
 	}
 	switch {
-	case -regs.Rax == uint64(unix.EINTR) && keepSocketTimeout(p.pid, tid, &regs):
 	case -regs.Rax == uint64(unix.EINTR) && (mayRepeat(&regs) || endSlice(tid, &regs)):
 		regs.Rax = restartUnlessHandled
 	case regs.Rax == restartUnlessHandled && regs.Orig_rax == unix.SYS_IO_PGETEVENTS && endSlice(tid, &regs): // or its timeout would start afresh
