@@ -57,9 +57,13 @@ func (a *adapter) isCommand(ctx context.Context, line string, scope api.Scope) b
 	return err != nil || a.stop == nil || !a.isVariable(ctx, words[0], scope)
 }
 
-// isVariable also finds one that has no value just now. The reader says of that what it "is", though the frame may not list it.
+// unlisted is what the reader says of a variable that its frame does not list.
+var unlisted = []string{"optimised away", "declared here", "not used by this function literal"}
+
+// isVariable also finds one that has no value just now.
 func (a *adapter) isVariable(ctx context.Context, name string, scope api.Scope) bool {
-	if _, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: scope, Expr: name}); err == nil || strings.HasPrefix(err.Error(), name+" is ") {
+	_, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: scope, Expr: name})
+	if err == nil || slices.ContainsFunc(unlisted, func(why string) bool { return strings.HasPrefix(err.Error(), name+" is "+why) }) {
 		return true
 	}
 	locals, _ := api.GetLocals.Call(ctx, a.session.Client, api.LocalsRequest{Scope: scope}) // commands must work where no frame can be read

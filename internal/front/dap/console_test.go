@@ -18,8 +18,8 @@ import (
 func TestAVariableWithNoValueStillWinsOverACommand(t *testing.T) {
 	mux, anyone := http.NewServeMux(), func(r *http.Request) (context.Context, error) { return r.Context(), nil }
 	api.Eval.Handle(mux, 1<<10, anyone, func(_ context.Context, asked api.EvalRequest) (api.Variable, error) {
-		if asked.Expr == "keep" {
-			return api.Variable{}, rpc.Errorf(rpc.Failed, "keep is not yet assigned")
+		if what := map[string]string{"keep": "declared here, and has no value yet", "status": "a type, not a value"}[asked.Expr]; what != "" {
+			return api.Variable{}, rpc.Errorf(rpc.Failed, "%s is %s", asked.Expr, what)
 		}
 		return api.Variable{}, rpc.Errorf(rpc.Failed, "it has no value")
 	})
@@ -32,7 +32,7 @@ func TestAVariableWithNoValueStillWinsOverACommand(t *testing.T) {
 	fleet := rpc.NewGroupClient([]string{listener.Addr().String()}, nil, identity.Fingerprint, "open", func([]string) {})
 	defer fleet.Close()
 	a := &adapter{session: &client.Session{Client: fleet}, stop: &stop{}}
-	for line, want := range map[string]bool{"next": false, "keep": false, "step": true, "next 2": true} {
+	for line, want := range map[string]bool{"next": false, "keep": false, "status": true, "step": true, "next 2": true} {
 		if got := a.isCommand(t.Context(), line, api.Scope{}); got != want {
 			t.Errorf("whether %q is a command: %v", line, got)
 		}
