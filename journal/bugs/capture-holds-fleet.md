@@ -8,6 +8,6 @@ Found by a model tester of the fixes. Its line was in a loop of 500,000 passes t
 
 **Second fix.** The stub also counts each site's traps. A burst is erased only for the breakpoints of users who may hold the fleet. Anyone else's hot breakpoint is suspended on that host, so the loop is not slowed either.
 
-**Cost.** One more locked addition in each trap. Such a user gets no more hits from a host once one of its processes has passed the line 10,000 times in about 100 ms. Beyond the host's budget, a loop sees the time of other users' traps.
+**Cost.** One more locked addition in each trap. Such a user gets no more hits from a host once one of its processes has passed the line 5,000 times in about 100 ms. Beyond the host's budget, a loop sees the time of other users' traps.
 
 **Tests.** `TestBurstsThatRepeatTakeASmallShareOfTheFleetsTime`, `TestARationedBreakpointsBurstEndsWithNoHold` and `TestTheRoleSnapshotCannotHoldTheFleetWithALoop`.

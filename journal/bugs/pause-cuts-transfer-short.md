@@ -13,6 +13,7 @@ Known from docs/clock.md. A `writev` of 64 buffers wrote 219,264 of 4,194,304 by
 **Left.**
 - `recvmsg` with room for ancillary data, on a Unix socket or once some has come. As the call ends, the kernel writes the length that it used over the size of the caller's buffer. So the rest could only overrun that buffer, or drop descriptors. The size would have to be noted before every `recvmsg`.
 - Other reads under `SO_RCVLOWAT`. TCP wakes a reader only when a whole mark is queued, so the rest could wait for bytes that never come. Reads into several buffers have no rule.
+- The rest runs in code with no unwinding tables. By reading, a C++ thread that is cancelled there runs no destructors.
 
 **A proof that failed.** The claim was that none of these calls promises a whole count. But recv(2) lets `MSG_WAITALL` return less only for a caught signal, an error, a disconnection or data of another type, and a pause is none of those to the program.
 

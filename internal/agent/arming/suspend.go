@@ -18,7 +18,7 @@ const testsPerSecond, pausesPerSecond, testBurst = 100, 5, 200
 var suspendedNote = fmt.Sprintf("suspended: its condition needs a reader, which can test %d passes a second on a host, or %d for a stop; "+
 	"give its condition a first term that the process can test, or set it again with --mine", testsPerSecond, pausesPerSecond)
 
-const burstNote = "suspended: a process passes its line over 100,000 times a second, and only holding the fleet would hide that delay; " +
+const burstNote = "suspended: a process passes its line over 50,000 times a second, and only holding the fleet would hide that delay; " +
 	"set it outside the loop, or with the role debug"
 
 // suspensions follows the breakpoints whose passes cost too much, as when their conditions need a reader. No pass goes untested in silence:

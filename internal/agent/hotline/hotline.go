@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// A burst is burstPasses within burstTime. That is at least a fifth of one thread's time.
-	burstPasses = 8192
+	// A burst is burstPasses within burstTime. That is a tenth of one thread's time on a fast machine.
+	// One thread can still make a burst on a slow one, with traps of up to 19 µs.
+	burstPasses = 4096
 	burstTime   = 80 * time.Millisecond
 	// lookPeriod is how long the clock stays held for a thread that has left the loop, or waits to read the clock.
 	lookPeriod = 2 * time.Millisecond

@@ -79,3 +79,23 @@ func TestBurstsThatRepeatTakeASmallShareOfTheFleetsTime(t *testing.T) {
 		}
 	})
 }
+
+func TestABurstIsErasedOnAMachineWithSlowTraps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var e Eraser
+		var l looper
+		var budget Budget
+		const trap, length = 14300 * time.Nanosecond, 400 * time.Millisecond
+		var erased time.Duration
+		for range length / trap {
+			l.passes.Add(1)
+			e.Look(t.Context(), &l, &budget)
+			if time.Sleep(trap); l.isHeld.Load() {
+				erased += trap
+			}
+		}
+		if time.Sleep(time.Second); erased < length-burstTime || l.isHeld.Load() {
+			t.Errorf("%v of %v were erased, and held is %v", erased, length, l.isHeld.Load())
+		}
+	})
+}
