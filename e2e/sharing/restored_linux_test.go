@@ -58,3 +58,39 @@ func TestARecoveryEndsNoTicketOfTheCoordinatorsOwnReaders(t *testing.T) {
 	_, err := api.WhoAmI.Call(t.Context(), client, api.None{})
 	rig.Check(t, err)
 }
+
+func TestARestoreKeepsTheRevocationsOfAHomeWithADamagedKey(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 0)
+	ada, file := c.Invite("ada", api.RoleDebug), c.saveBackup()
+	c.Admin.Do("revoke", "ada")
+	c.Coordinator.Crash()
+	rig.Check(t, os.WriteFile(home.Home(c.Coordinator.Home).Identity(), []byte("damaged"), 0o600))
+	rig.Check(t, c.Coordinator.RestartWith("--restore", file))
+	c.awaitStatus("it is restored", func(s api.Status) bool { return s.Gap != "" })
+	ada.Refused("was revoked", "status")
+}
+
+func TestMembersLostBeforeARecoveryGiveWay(t *testing.T) {
+	t.Parallel()
+	c := threeOn(t, 1)
+	survivor, lost := c.leader(), c.followers()
+	for _, d := range c.Coordinators {
+		d.Crash()
+	}
+	h := home.Home(survivor.Home)
+	rig.Check(t, os.Remove(h.CoordinatorDB()))
+	rig.Check(t, os.Remove(h.CoordinatorLog()))
+	rig.Check(t, survivor.RestartInPlaceOfTicket())
+	c.recoverWith(c.Hosts...)
+	c.Admin.Do("invite", "--user", "later")
+	for _, d := range lost {
+		rig.Check(t, d.Restart())
+	}
+	c.awaitStatus("three are ready", func(s api.Status) bool {
+		return len(slices.DeleteFunc(s.Coordinators, func(c api.Coordinator) bool { return !c.Ready })) == 3
+	})
+	if !c.auditHas("debug later") {
+		t.Error("the survivor's change is lost")
+	}
+}

@@ -91,6 +91,9 @@ func (m *Member) leadAlone(ctx context.Context, lead func(*Term) error) error {
 	m.awaitOriginal()
 	for ctx.Err() == nil && m.ctx.Err() == nil {
 		if m.hasCompany.Load() {
+			if m.reopenForNewEra() {
+				return nil
+			}
 			err := m.state.writeAlone(func(*store.Tx) {}) // Raft begins from this position
 			if err != nil {
 				return err
@@ -130,6 +133,9 @@ func (m *Member) awaitOriginal() {
 
 // yieldToGroup stops a lone member at a call which shows that it has since been one of several.
 func (m *Member) yieldToGroup(request any) {
+	if m.reopenForNewEra() {
+		return
+	}
 	switch r := request.(type) {
 	case *raft.AppendEntriesRequest:
 		m.giveWay(m.era, string(r.Addr))
@@ -138,4 +144,16 @@ func (m *Member) yieldToGroup(request any) {
 			m.giveWay(m.era, string(r.Addr))
 		}
 	}
+}
+
+// reopenForNewEra stops a lone member whose state has begun an era since it was opened. That matters only once another member calls.
+func (m *Member) reopenForNewEra() (reopens bool) {
+	if !m.IsAlone() {
+		return false
+	}
+	era, _ := store.Read(m.state.file(), Era) // the disk reports its own trouble
+	if era > m.era {
+		m.stop(ErrReopen)
+	}
+	return era > m.era
 }

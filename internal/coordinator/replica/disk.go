@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,8 +59,14 @@ func (m *Member) write(db *store.DB, change func(*store.Tx)) error {
 			m.disk.overdue.Add(-1)
 		}
 	}()
+	// The wait behind another write is timed apart, since the end of that one shows that the disk works.
+	begin := sync.OnceFunc(func() {
+		if watch.Stop() {
+			watch.Reset(stallLimit)
+		}
+	})
 	for m.ctx.Err() == nil {
-		err := db.Update(change)
+		err := db.Update(func(tx *store.Tx) { begin(); change(tx) })
 		if err == nil {
 			return nil
 		}

@@ -173,6 +173,9 @@ func (m *Member) poll(ctx context.Context, addresses []string) map[string]answer
 
 // answerPoll also tells a member with an empty disk whom to ask.
 func (m *Member) answerPoll(_ context.Context, from string) (a answer, err error) {
+	if m.reopenForNewEra() {
+		return a, errSilent
+	}
 	m.addSeeds(from)
 	log := m.log.Load()
 	a = answer{Address: m.config.Address, Era: m.era, Proven: m.isProven()}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -112,4 +113,20 @@ func TestAnOldConnectionsFailureTurnsNoJoinerAway(t *testing.T) {
 	if _, err := founder.admit(t.Context(), joiner.address); rpc.CodeOf(err) == rpc.Invalid {
 		t.Errorf("it is refused for good: %v", err)
 	}
+}
+
+func TestTwoSlowWritesInARowAreNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := must.Get(store.Open(filepath.Join(t.TempDir(), "state"), store.Migration{}))
+		m := must.Get(Open(Config{State: db}))
+		defer m.close()
+		slow := func(*store.Tx) {
+			if time.Sleep(stallLimit * 3 / 4); m.isSilent() {
+				t.Error("the member has fallen silent")
+			}
+		}
+		db.Post(slow, func(error) {})
+		synctest.Wait()
+		must.Succeed(t, m.write(db, slow))
+	})
 }

@@ -18,6 +18,7 @@ import (
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/ticket"
@@ -32,6 +33,7 @@ const firstCallLimit = 10 * gatherTime
 // A Refusal serves in the coordinator's place while its state is outdated. It notes what the hosts
 // say when they try to join, and changes nothing until it is asked to recover.
 type Refusal struct {
+	IsAlone bool // it keeps no replicated log
 	Why     string
 	DB      *store.DB
 	Tickets *access.Tickets
@@ -138,6 +140,9 @@ func (r *Refusal) Recover(ctx context.Context) (api.Recovery, error) {
 			access.VoidUsers(&orders)
 		}
 		result.Gap = fmt.Sprintf("the coordinator's disk was lost before %s, so earlier hits, snapshots and entries of the audit log may be missing", timeText(time.Now()))
+		if r.IsAlone {
+			replica.BeginEra(tx, 0)
+		}
 		result.Ended = beginEra(tx, orders, "recover", result.Gap)
 		result.Breakpoints = len(orders.Intents.ByID) - len(result.Ended)
 		for _, member := range orders.Roster.ByID {

@@ -22,6 +22,7 @@ import (
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -63,7 +64,8 @@ func FromBackup(ctx context.Context, h home.Home, present *store.DB, path string
 		_, err = io.Copy(io.Discard, unpacked) // the checksum is at the end
 	}
 	if err == nil {
-		err = prepare(staged, string(id), first.ModTime, era, migration)
+		later, _ := store.Read(present, intents.Stored) // it may be damaged
+		err = prepare(staged, string(id), first.ModTime, era, later, migration)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot restore %s, so nothing has changed: %w", path, err)
@@ -124,13 +126,13 @@ func unpackFile(from io.Reader, path string, changed time.Time) error {
 	return draft.Commit(path)
 }
 
-func prepare(staged home.Home, id string, taken time.Time, lastEra int64, migration store.Migration) error {
+func prepare(staged home.Home, id string, taken time.Time, lastEra int64, later hostapi.Orders, migration store.Migration) error {
 	_, keyErr := os.Stat(staged.Identity())
 	_, dbErr := os.Stat(staged.CoordinatorDB())
 	if keyErr != nil || dbErr != nil {
 		return errors.New("it lacks the key or the database")
 	}
-	_, err := ticket.OpenIssuer(staged.Identity())
+	issuer, err := ticket.OpenIssuer(staged.Identity())
 	if err != nil {
 		return err
 	}
@@ -139,6 +141,11 @@ func prepare(staged home.Home, id string, taken time.Time, lastEra int64, migrat
 		return err
 	}
 	defer db.Close()
+	if orders, _ := store.Read(db, intents.Stored); orders.Fleet == later.Fleet { // the home's key file, which also has these, may be damaged
+		if err := issuer.AddRevocations(later.Revocations); err != nil {
+			return err
+		}
+	}
 	gap := fmt.Sprintf("the coordinator was restored at %s, so what happened since its backup of %s may be missing", timeText(time.Now()), timeText(taken))
 	return cmp.Or(goOnAlone(db, func(*store.Tx) {}, lastEra, "restore", gap), facts.Save(db, backupKey, id))
 }
