@@ -100,3 +100,19 @@ Each figure is from one run of `bench/crowd` of about a minute, on four cores of
 No stored snapshot was lost in any. The overloaded fleet asks for 1,200 requests a second, and these cores served under 400.
 An earlier run of it after the changes, with nine rounds, had a rate of 0.19 and 32 aborts. There, and at 271bf329, many snapshots had another order than the one just sent.
 The likely cause is an engineer's earlier request that was still queued. The benchmark now tells those from a colleague's, but the next run had neither.
+
+## Ten minutes on four cores
+
+Each is one run, on a machine whose other cores were full. The quota was 3 or 4 GB. 250 engineers were not measured, and the long runs had no control.
+
+| Options | Clock rate | Whole at the first request | Stored and lost | The checker |
+|---|---|---|---|---|
+| `--fleet overloaded --rounds 4 --control`: 40 s | 1.00 | | | 13 aborts |
+| The same with its crowd | 0.08 | 34 of 240 | 0 of 286 | 63 aborts, 3 election events |
+| `--fleet overloaded --rate 600 --rounds 60` | 0.07 | 25 of 3,568 | 0 of 255 | Interrupted |
+| The same, with [the queue mended](bugs/overload-skips-snapshot-queue.md) | 0.58 | 90 of 3,600 | 0 of 190 | 755 aborts, no election, a lost lease; largest jump 610 ms |
+| `--users 30 --period 60s --rounds 10 --watchers 100 --record-every 10 --kill-leader --kill-reader --kill-host` | 0.22 | 211 of 300 | 0 of 303 | 2 aborts, no election; largest jump 31 ms |
+
+These cores cannot carry the overloaded fleet even with no breakpoint, so the long runs have half its load. The last two ran under `scripts/awake`.
+A build shared the cores in the fourth run's second half, but its first abort came after 9 s. So six snapshots a second still harm services on full cores.
+In that run 22 requests were answered with no hit listed in time, while agents were being replaced. That was not traced. The last run's aborts came about 11 s after its leader was killed.

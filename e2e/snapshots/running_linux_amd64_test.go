@@ -183,9 +183,12 @@ func TestARequestWaitsForNoSlowHost(t *testing.T) {
 
 	b = rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
 	agent := rig.Must(a.Hosts[1].AgentPID(t.Context()))
+	watchdog := rig.Must(proc.ReadStat(agent)).Parent // which would replace the agent
+	rig.Halt(t, watchdog)
 	rig.Halt(t, agent)
 	has(t, a.ask(7)(), "24c7")
-	_ = syscall.Kill(agent, syscall.SIGCONT) // unless its watchdog has ended it
+	rig.Check(t, syscall.Kill(agent, syscall.SIGCONT))
+	rig.Check(t, syscall.Kill(watchdog, syscall.SIGCONT))
 	missed := awaitHit(u, b.ID, 0)
 	equal(t, "the hit", fmt.Sprint(missed.Kind, missed.Kept, missed.LetGo), "capturefalse true")
 	has(t, missed.Note, "it has no snapshot, because")

@@ -35,10 +35,15 @@ func (a atlas) transact(query string) {
 	rig.Check(a.T, response.Body.Close())
 }
 
-// isTransactionSpared captures each of a transaction's calls, which may be delayed by 3 ms in all. It reports whether that has left any unread.
-func isTransactionSpared(t *testing.T, rows, relays, stores int) bool {
-	a := startTeller(t, fleettest.Config{Hosts: 1 + stores, CoordinatorArgs: []string{"--snapshot-wait", "2ms"}, Proxies: true})
+// startHastyTeller lets a transaction be delayed by 3 ms in all.
+func startHastyTeller(t *testing.T, stores int) atlas {
+	return startTeller(t, fleettest.Config{Hosts: 1 + stores, CoordinatorArgs: []string{"--snapshot-wait", "2ms"}, Proxies: true})
+}
+
+// isTransactionSpared captures each of a transaction's calls, and reports whether their delay has left any unread.
+func (a atlas) isTransactionSpared(rows, relays int) bool {
 	b := rig.Ask[api.Breakpoint](a.Admin, "break", "store", "main.write", "--capture")
+	defer a.Admin.Do("clear", fmt.Sprint(b.ID))
 	a.Network.Set("h1", fleettest.Conditions{Delay: 4 * time.Millisecond}) // so each reply is held for its caller's copy
 	a.transact(fmt.Sprintf("rows=%d&relays=%d", rows, relays))
 	awaitHit(a.Admin, b.ID, rows-1)
@@ -48,14 +53,16 @@ func isTransactionSpared(t *testing.T, rows, relays, stores int) bool {
 func TestATransactionOfManyCallsIsDelayedOnlySoLongInAll(t *testing.T) {
 	t.Parallel()
 	for _, relays := range []int{0, 2} {
-		equal(t, fmt.Sprintf("whether some calls through %d relays were spared", relays), isTransactionSpared(t, 100, relays, 1), true)
+		a := startHastyTeller(t, 1)
+		// An agent that comes too late for a thread delays no call, and so has none to spare.
+		rig.Until(t, fmt.Sprintf("some calls through %d relays are spared", relays), func() bool { return a.isTransactionSpared(100, relays) })
 	}
 }
 
 func TestATransactionOverManyHostsIsDelayedOnlySoLongInAll(t *testing.T) {
 	t.Parallel()
 	var showed error
-	if !isTransactionSpared(t, 3, 0, 3) {
+	if !startHastyTeller(t, 3).isTransactionSpared(3, 0) {
 		showed = errors.New("each host delayed its call as if that were the first")
 	}
 	knownbug.Expect(t, "many-hosts-delay-transaction", showed)

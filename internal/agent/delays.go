@@ -44,6 +44,11 @@ type kin struct {
 	group string
 	tag   token.Tag
 	trace token.TraceID
+	from  token.Incarnation // the furthest caller that the token names
+}
+
+func kinOf(group string, chain token.Chain) kin {
+	return kin{group, chain.Token.Tag, chain.Trace, cmp.Or(chain.Token.Above.Incarnation, chain.Token.Caller.Incarnation)}
 }
 
 // kinLimit is beyond the limits for a sender, since reaching it may cost other requests their copies.
@@ -69,7 +74,7 @@ func (v *visit) mayDelay(limit, longest time.Duration) bool {
 	if records, err := local.CallRecords(local); err == nil {
 		if chain, err := records.Trace(thread.Registers.G()); err == nil {
 			d.work, d.senders = cmp.Or(hostapi.WorkOf(v.Member.Incarnation, chain), d.work), sendersOf(chain)
-			d.kin = kin{v.Member.Group, chain.Token.Tag, chain.Trace}
+			d.kin = kinOf(v.Member.Group, chain)
 		}
 	}
 	owed := a.delays.Owed(d.work, d.since)

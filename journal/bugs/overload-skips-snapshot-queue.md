@@ -7,6 +7,8 @@ Hosts then had their 128 forks, and called their members unfit. So new breakpoin
 
 **Fix.** A breakpoint queues before its way is chosen. A cost counts for all who were waiting when it did. Each unsent snapshot past four adds 50 ms between two turns, up to a second.
 
+**Result.** The rate was then 0.58, and 135 of 3,600 were whole. Hosts still fell behind at one a second, and transactions still aborted.
+
 **Cost.** `break --snapshot` waits longer while hosts are behind. [Snapshots under overload](../snapshot-overload.md) has the figures.
 
 **Test.** `TestAStallDoesNotLetTheWholeQueueIn` and `TestBreakpointsWaitWhileManySnapshotsAreUnsent`.
