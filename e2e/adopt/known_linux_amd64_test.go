@@ -77,7 +77,7 @@ func disturb(t *testing.T, calls []string, pause func(r site, haveEnded func() b
 }
 
 func TestAPauseCutsNoUnusualTransferShort(t *testing.T) {
-	rig.Check(t, pauseDuring(t, 0, "whole-writev", "whole-splice", "whole-recvmsg-tcp", "whole-lowat", "recvmmsg", "read-in-time"))
+	rig.Check(t, pauseDuring(t, 0, "whole-writev", "whole-splice", "whole-recvmsg-tcp", "whole-lowat", "recvmmsg", "read-in-time", "preadv2"))
 }
 
 func TestAPauseCutsNoReadOfDescriptorsShort(t *testing.T) {

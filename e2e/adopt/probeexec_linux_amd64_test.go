@@ -10,7 +10,7 @@ import (
 func TestProbesOutliveExecsAndARestartOfTheAgent(t *testing.T) {
 	r, address, outer, inner := newSite(t), freeAddress(), freeAddress(), freeAddress()
 	target := "=http://" + address + "/now"
-	r.start(nil, "--probe", outer+target, "--", "env", rig.Lull(), "run", "--group", "api", "--probe", inner+target, "--", "env", service(), address)
+	r.start(nil, "--probe", outer+target, "--", "env", rig.Lull(), "run", "--group", "api", "--probe", outer+target, "--probe", inner+target, "--", "env", service(), address)
 	bothPass := func() bool { return get(outer, "/") == "OK\n" && get(inner, "/") == "OK\n" }
 	r.process(isService)
 	rig.Until(t, "the probes pass", bothPass)

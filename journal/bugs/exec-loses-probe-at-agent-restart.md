@@ -6,6 +6,6 @@ Found by a model tester of the fixes. The service had been started by a wrapper 
 
 **Fix.** A file beside the clock page has the probes of each `lull run` that a process has been through.
 
-**Cost.** One small file for each service with probes. A second `lull run` that gives the same port another target now fails.
+**Cost.** One small file for each service with probes. A port that a second `lull run` names again keeps its first target. At first that run failed, as a tester found.
 
 **Test.** `TestProbesOutliveExecsAndARestartOfTheAgent`.

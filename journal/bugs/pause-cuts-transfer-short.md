@@ -8,7 +8,8 @@ Known from docs/clock.md. A `writev` of 64 buffers wrote 219,264 of 4,194,304 by
 
 **Fix.** The rest is now two calls: one ends the buffer that was begun, and the next takes the caller's own array. New rules cover `splice` to a socket, `recvmmsg` with a timeout, `recvmsg` on TCP with unused room for ancillary data, and `read` or `recv` under `SO_RCVLOWAT` on a Unix socket.
 
-**Cost.** A service that an earlier release started must be restarted before its transfers of several buffers are finished again.
+**Cost.** A service that an earlier release started lacks the code for two calls. A tester found its `writev` cut short after an upgrade, so it keeps the copy of up to 192. No test of the project covers that.
+That tester also found that a pause failed `preadv2` and `pwritev2` on a socket with a timeout. They are now repeated.
 
 **Left.**
 - `recvmsg` with room for ancillary data, on a Unix socket or once some has come. As the call ends, the kernel writes the length that it used over the size of the caller's buffer. So the rest could only overrun that buffer, or drop descriptors. The size would have to be noted before every `recvmsg`.

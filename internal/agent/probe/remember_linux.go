@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/statefile"
@@ -34,4 +35,19 @@ func remember(r Request) error {
 		return err
 	}
 	return statefile.Write(probesFile(r.Dir, r.Service), text)
+}
+
+// withoutEarlierPorts leaves out the probes whose ports an earlier `lull run` of the same process has opened.
+func (r Request) withoutEarlierPorts() []string {
+	probes := slices.Clone(r.Probes)
+	for _, run := range Remembered(r.Dir, r.Service) {
+		if slices.Equal(run, probes) { // it is this one
+			break
+		}
+		for _, earlier := range run {
+			port, _, _ := strings.Cut(earlier, "=")
+			probes = slices.DeleteFunc(probes, func(probe string) bool { return strings.HasPrefix(probe, port+"=") })
+		}
+	}
+	return probes
 }

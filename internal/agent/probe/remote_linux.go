@@ -52,6 +52,9 @@ type keeperCalls struct{ k *Keeper }
 
 // Answer fails with an error, unless the cause is that a port is taken. It then gives the cause in taken.
 func (c keeperCalls) Answer(r Request, taken *string) error {
+	if r.Probes = r.withoutEarlierPorts(); len(r.Probes) == 0 {
+		return nil
+	}
 	release, isKnown := c.k.releases.Load(r.key())
 	if isKnown {
 		if r.Runs {

@@ -79,7 +79,8 @@ func mayRepeat(regs *unix.PtraceRegs) bool {
 		// On a socket with SO_RCVTIMEO or SO_SNDTIMEO. EINTR means that nothing has been transferred.
 		unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_CONNECT,
 		unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_RECVMMSG,
-		unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_SENDFILE, unix.SYS_SPLICE:
+		unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_SENDFILE,
+		unix.SYS_SPLICE, unix.SYS_PREADV2, unix.SYS_PWRITEV2:
 		return true
 	}
 	return false

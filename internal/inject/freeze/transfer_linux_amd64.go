@@ -40,7 +40,10 @@ type rest struct {
 // A signal that has a handler still ends the transfer.
 func finishTransfer(pid int, regs *unix.PtraceRegs) bool {
 	r := rest{RestFrame: family.RestFrame{FinishFrame: frameOf(regs), R8: regs.R8, R9: regs.R9}}
-	if _, finishing := finishFrame(pid, regs); finishing && proc.Peek(pid, regs.Rsp, &r) != nil {
+	if earlier, finishing := finishFrame(pid, regs); finishing {
+		r.FinishFrame = earlier
+	}
+	if regs.Rip-family.LongFinisher <= syscallSize && proc.Peek(pid, regs.Rsp, &r) != nil {
 		return false
 	}
 	r.Done += regs.Rax
@@ -54,16 +57,42 @@ func finishTransfer(pid int, regs *unix.PtraceRegs) bool {
 		return false
 	}
 	finisher, isThere := family.Finisher, family.HasFinisher
-	if r.Whole != 0 || next.R8 != r.R8 {
+	data, _ := binary.Append(nil, binary.LittleEndian, r) // it has a fixed size
+	if data = data[:size]; r.Whole != 0 && !family.HasLongFinisher(pid) {
+		data = r.inOneCall(pid, &next)
+	} else if r.Whole != 0 || next.R8 != r.R8 {
 		finisher, isThere = family.LongFinisher, family.HasLongFinisher
 	}
-	data, _ := binary.Append(nil, binary.LittleEndian, r) // it has a fixed size
-	if !isThere(pid) || proc.Poke(pid, next.Rsp, data[:size]) != nil {
+	if data == nil || !isThere(pid) || proc.Poke(pid, next.Rsp, data) != nil {
 		return false
 	}
 	next.Rip, next.Rax = finisher+syscallSize, restartUnlessHandled
 	*regs = next
 	return true
+}
+
+// inOneCall is for a process that an earlier release started, which cannot make a second call. It aims
+// regs at a copy of all the vectors that are left, and returns the frame with those, or nil if there is no room.
+func (r *rest) inOneCall(pid int, regs *unix.PtraceRegs) (data []byte) {
+	const mostVectors = 192 // as large as a signal's frame, for which any stack but Go's has room
+	later, hasMessage := vector{r.NextSI, r.NextDX}, r.Messages[1].VectorCount > 0
+	if hasMessage {
+		later = vector{r.Messages[1].Vectors, r.Messages[1].VectorCount}
+	}
+	vectors := append([]vector{r.Begun}, make([]vector, later.Length)...)
+	regs.Rsp = below(r.SP, unsafe.Sizeof(r.FinishFrame)+unsafe.Sizeof(message{})+uintptr(binary.Size(vectors)))
+	if len(vectors) > mostVectors || r.SP-regs.Rsp > freeStack(pid, regs.R14, r.SP) || proc.Peek(pid, later.Base, vectors[1:]) != nil {
+		return nil
+	}
+	regs.Rsi = regs.Rsp + uint64(unsafe.Sizeof(r.FinishFrame))
+	m := message{Vectors: regs.Rsi + uint64(unsafe.Sizeof(message{})), VectorCount: uint64(len(vectors))}
+	if !hasMessage {
+		regs.Rsi, regs.Rdx = m.Vectors, m.VectorCount
+	}
+	for _, part := range []any{r.FinishFrame, m, vectors} {
+		data, _ = binary.Append(data, binary.LittleEndian, part) // each has a fixed size
+	}
+	return data
 }
 
 func frameOf(regs *unix.PtraceRegs) family.FinishFrame {
