@@ -1,0 +1,8 @@
+# A program that starts and ends with no agent is not counted as unarmed
+
+Open. Found by a model tester.
+
+- **How it showed.** A wrapper started a Go program while the agent was away. It passed a logpoint's line and ended, and `lull breakpoints` had no hits and no note.
+- **Cause.** The agent's stand-in drops the record of a program that has ended, before any agent has counted it.
+- **Fix.** None has been tried.
+- **Test.** None yet.
