@@ -178,6 +178,13 @@ func (b *Book) OrderMatters() bool {
 	return r.free < forever || b.needsRecords(r)
 }
 
+// IsNearChange reports whether the order matters to some more passes, or soon after them. Until then a flood must not wait for its shares.
+func (b *Book) IsNearChange(passes uint64) bool {
+	const near = 1000
+	r := b.run()
+	return r.free < passes+near || b.needsRecords(r)
+}
+
 func (b *Book) count(e *Entry, passes uint64, met bool) {
 	b.Total += passes
 	e.give(Span{Last: e.Through + passes, Met: met})

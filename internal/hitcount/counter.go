@@ -1,6 +1,7 @@
 package hitcount
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -45,6 +46,16 @@ func (s Span) continuesIn(next Span) bool {
 	adjoins := next.First == s.Last+1
 	s.Last = next.Last
 	return adjoins && s.within(next.First, next.Last) == next
+}
+
+// WithHit gives a pass its number in the fleet, if some spans call it a plain miss. It may change them in place.
+func WithHit(spans []Span, pass, number uint64) []Span {
+	i := slices.IndexFunc(spans, func(s Span) bool { return s.within(pass, pass) == Span{First: pass, Last: pass} })
+	if i < 0 {
+		return spans
+	}
+	parts := []Span{{First: spans[i].First, Last: pass - 1}, {First: pass, Last: pass, Number: number}, {First: pass + 1, Last: spans[i].Last}}
+	return slices.Replace(spans, i, i+1, slices.DeleteFunc(parts, func(s Span) bool { return s.First > s.Last })...)
 }
 
 // keptSpans is how many answers a pass may be behind when its verdict is asked for.

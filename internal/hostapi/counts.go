@@ -41,7 +41,7 @@ type CountRequest struct {
 type Unoffered struct {
 	// Since is a fleet time before which there are none. It is 0 if there are none at all.
 	Since int64 `json:"since,omitempty"`
-	// Untested is how many have no place in their counter yet, since they wait for a reader.
+	// Untested is how many may be in no Report yet, such as those that wait for a reader or are from before a reboot.
 	Untested uint64 `json:"untested,omitempty"`
 }
 

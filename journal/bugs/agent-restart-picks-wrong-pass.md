@@ -1,8 +1,10 @@
 # A count picks a later pass while another host's agent is away
 
-Open. Found by a model tester of hits under faults.
+Found by a model tester of hits under faults.
 
 - **How it showed.** Passes 3 and 4 ran on a host whose agent was restarting, and 5 and 6 half a second later on another. `--times 4` listed 1, 2, 5 and 6, with no note.
 - **Cause.** Near a hit no host has a share. The coordinator asks the other hosts for earlier passes only if the pass at hand is itself late.
-- **Fix.** None has been tried. It could also wait for the group's hosts that have no session, or are silent.
-- **Test.** `TestAPassWaitsForAHostWhoseAgentIsAway`, which is expected to fail.
+- **Fix.** Within 1,000 passes of a change of verdict, the coordinator first asks the group's hosts that have no share. It asks them all, since nothing shows that an agent has just stalled. An answer now counts the passes that wait, so a later miss cannot take an earlier pass's number. A hit names a host that did not answer.
+- **Decision.** Stops, snapshots and `error --times` do not ask, since their threads would wait for a dead host. Far from a hit nothing is asked either, or a flood would wait for its share.
+- **Cost.** Such passes are listed a round trip later, and 5 s later once for each host that is away. Not measured.
+- **Test.** `TestAPassWaitsForAHostWhoseAgentIsAway`, `TestAHitNamesAHostOfItsGroupThatDidNotAnswer`.

@@ -42,14 +42,35 @@ func (c *count) unoffered(untested hostapi.Unoffered, r hitcount.Report, offered
 	c.mu.Lock()
 	next, isSeen := c.placed.get(last + 1)
 	// Passes from before a reboot take new places, unless they are another host's.
-	mayLackPlaces := r.Wanted == 0 && !c.hasOthersPasses()
+	mayLackPlaces := (r.Wanted == 0 || len(c.pasts) > 0) && !c.hasOthersPasses()
 	c.mu.Unlock()
+	var unplaced uint64
+	if mayLackPlaces {
+		unplaced = c.mostUnplaced(r)
+		rest.Untested += unplaced
+	}
 	if isSeen {
 		atLatest(next.time)
-	} else if box := c.table.config.Outbox; r.Wanted > last && box.Expects(c.Breakpoint) || (r.Wanted > last || mayLackPlaces) && box.HasUnjudged(c.Breakpoint) {
+	} else if unplaced > 0 || r.Wanted > last && c.hasPassesComing() {
 		atLatest(hostapi.AnyTime)
 	}
 	return rest
+}
+
+// hasPassesComing looks in the order in which passes move, so that it misses none.
+func (c *count) hasPassesComing() bool {
+	config := &c.table.config
+	return config.Outbox.Expects(c.Breakpoint) || config.Unread(c.Breakpoint) || config.Outbox.HasUnjudged(c.Breakpoint)
+}
+
+// mostUnplaced bounds the passes on the disk whose places are in an earlier boot's counter.
+func (c *count) mostUnplaced(r hitcount.Report) uint64 {
+	const anyNumber = 1 << 32
+	if c.table.config.Unread(c.Breakpoint) {
+		return anyNumber
+	}
+	stored := c.table.config.Outbox.CountUnjudged(c.Breakpoint)
+	return stored - min(stored, r.Wanted-r.Decided)
 }
 
 // Waiting answers hostapi.AskWaiting.
@@ -59,7 +80,10 @@ func (t *Table) Waiting(breakpoint int) hostapi.Waiting {
 		return hostapi.Waiting{}
 	}
 	word := hostapi.Waiting{Epoch: c.Epoch.Load(), Serial: t.config.Now()}
-	if word.Unoffered = c.unoffered(t.config.Untested(breakpoint), c.account.Report(), nil); word.Since != 0 {
+	untested := t.config.Untested(breakpoint)
+	r := c.account.Report()
+	if word.Unoffered = c.unoffered(untested, r, nil); word.Since != 0 {
+		word.Untested += r.Wanted - r.Decided // the coordinator acts on this answer before it has the report
 		c.owesReport.Store(true)
 		c.ask()
 	}

@@ -144,3 +144,9 @@ func (o *Outbox) FullSince(breakpoint int) int64 {
 	room, _ := waitingRooms.Load(o.db, "passes") // a damaged file restarts the agent
 	return room.FullSince[breakpoint]
 }
+
+// CountUnjudged returns how many of a breakpoint's passes wait.
+func (o *Outbox) CountUnjudged(breakpoint int) uint64 {
+	room, _ := waitingRooms.Load(o.db, "passes") // a damaged file restarts the agent
+	return uint64(room.Waiting[breakpoint])
+}

@@ -3,6 +3,7 @@ package breakpoints
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,13 @@ import (
 
 // OpenCounts takes up the counts on a disk.
 func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *hosts.Table, isAlone func() bool) *counts.Counts {
+	groupHosts := func(breakpoint int) []string {
+		intent, hosts := orders.Get().Intents.ByID[breakpoint], map[string]bool{}
+		for _, member := range table.Residents(func(p api.Process) bool { return intent.Covers(p.Group) }) {
+			hosts[member.Link.Name] = true
+		}
+		return slices.Collect(maps.Keys(hosts))
+	}
 	return counts.New(db, listed, counts.Fleet{
 		IsAlone: isAlone,
 		Intent: func(breakpoint int) (hostapi.Intent, bool) {
@@ -51,13 +59,8 @@ func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *h
 			})
 			return word, err
 		},
-		Sharers: func(breakpoint int) int {
-			intent, hosts := orders.Get().Intents.ByID[breakpoint], map[string]bool{}
-			for _, member := range table.Residents(func(p api.Process) bool { return intent.Covers(p.Group) }) {
-				hosts[member.Link.Name] = true
-			}
-			return len(hosts)
-		},
+		MayPass: groupHosts,
+		Sharers: func(breakpoint int) int { return len(groupHosts(breakpoint)) },
 	})
 }
 

@@ -35,6 +35,8 @@ type Fleet struct {
 	Intent func(breakpoint int) (hostapi.Intent, bool)
 	// Sharers is how many hosts run a member of a breakpoint's group.
 	Sharers func(breakpoint int) int
+	// MayPass names the hosts that run a member of a breakpoint's group, or did when they were last heard.
+	MayPass func(breakpoint int) []string
 	// AskWaiting makes that call of a host, and waits for a session if there is none.
 	AskWaiting func(ctx context.Context, host string, breakpoint int) (hostapi.Waiting, error)
 	// IsAlone says that no other coordinator can take over, so a count goes on though the disk refuses it.
@@ -58,12 +60,13 @@ type count struct {
 	breakpoint int
 	changed    notify.Signal // of what it shows
 
-	writing sync.Mutex     // held through a write, and taken before the disk's and mu
-	book    *hitcount.Book // nil until it has been read, and after a failed write
-	saved   savedBook
-	unsaved map[string]promise // not nil while the disk lacks the last write
-	turns   turns
-	earlier earlier
+	writing  sync.Mutex     // held through a write, and taken before the disk's and mu
+	book     *hitcount.Book // nil until it has been read, and after a failed write
+	saved    savedBook
+	unsaved  map[string]promise // not nil while the disk lacks the last write
+	unstored unstoredHits
+	turns    turns
+	earlier  earlier
 
 	mu      sync.Mutex // nothing is taken under it
 	test    hitcount.Test
@@ -102,6 +105,9 @@ type call struct {
 	host    string
 	arrived time.Time // in fleet time
 	noted   bool
+	polled  bool            // the other hosts have been asked since it came
+	missed  []string        // the ids of its passes that were numbered, and are no hits
+	met     []hitcount.Span // one for each of the others
 	reply   hostapi.CountReply
 	err     error
 	done    chan struct{}
@@ -263,7 +269,9 @@ func (c *Counts) FollowRoster(standing []int) {
 	var failed bool
 	for _, value := range c.byID.Range {
 		n := value.(*count)
-		isNeeded := func() bool { return n.book == nil || n.unsaved != nil || len(n.leavers(hosts, memories)) > 0 }
+		isNeeded := func() bool {
+			return n.book == nil || n.unsaved != nil || len(n.unstored.waiting) > 0 || len(n.leavers(hosts, memories)) > 0
+		}
 		failed = c.write(n, isNeeded) != nil || failed
 	}
 	if !failed {

@@ -42,6 +42,7 @@ func (f *fleet) start(db *store.DB) {
 		Hosts:    func() []string { return f.hosts },
 		Memories: func() map[string]hitcount.Memory { return f.memories },
 		Intent:   func(int) (hostapi.Intent, bool) { return hostapi.Intent{}, true },
+		MayPass:  func(int) []string { return nil },
 		IsAlone:  func() bool { return true },
 		Sharers:  func(int) int { return f.sharers },
 	})

@@ -13,6 +13,7 @@ import (
 // A pass may be slow to reach the coordinator: it waits for its callers, for a reader, or for the network.
 // Later passes must not take its number. So each report says since when its host has passes that it cannot offer yet.
 // And a pass that comes late may have met a fault that holds up other hosts' reports too, so those hosts are asked.
+// An agent that is stalled or restarting says nothing while its members pass. So even a pass that is on time has the group's hosts polled.
 const (
 	// lateAge is TCP's shortest wait before it sends a packet again.
 	lateAge = 200 * time.Millisecond
@@ -88,6 +89,37 @@ func (w *write) noteEarlier(c *call) {
 		w.toAsk = slices.DeleteFunc(slices.Clone(w.roster), func(host string) bool { return host == c.host || e.absent[host] })
 		e.askedAt, e.isAsking = c.arrived, len(w.toAsk) > 0
 	}
+}
+
+// needsPoll reports whether a call has passes whose order may decide a hit, and for which no thread waits.
+func (w *write) needsPoll(c *call) bool {
+	e := w.book.Hosts[c.Report.Epoch]
+	return !w.holds && !e.Closed && c.Report.Wanted > e.Through && w.book.IsNearChange(c.Report.Wanted-e.Through)
+}
+
+// poll decides which of the group's hosts to ask before new passes are numbered. One with a share is heard when that is recalled.
+func (w *write) poll() {
+	e := &w.earlier
+	if e.isAsking || !slices.ContainsFunc(w.calls, func(c *call) bool { return !c.polled && w.needsPoll(c) }) {
+		return
+	}
+	unheard := setOf(w.roster)
+	for _, c := range w.calls {
+		c.polled = true
+		delete(unheard, c.host)
+	}
+	for _, entry := range w.book.Hosts {
+		if entry.Limit > entry.Through {
+			delete(unheard, entry.Host)
+		}
+	}
+	w.toAsk = slices.DeleteFunc(slices.Clone(w.mayPass), func(host string) bool { return !unheard[host] || e.absent[host] })
+	e.isAsking = len(w.toAsk) > 0
+}
+
+// silentHosts names those of the group that were asked in vain.
+func (w *write) silentHosts() []string {
+	return slices.DeleteFunc(slices.Clone(w.mayPass), func(host string) bool { return !w.earlier.absent[host] || !slices.Contains(w.roster, host) })
 }
 
 // withEarlier names the hosts that have passes from before a time, and offer none now. Those that are overdue are named apart.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/hitcount"
@@ -23,9 +24,11 @@ type write struct {
 	roster   []string
 	memories map[string]hitcount.Memory
 	sharers  int
+	mayPass  []string // hosts; only set if some call has new passes
 	// mayLetGo says that a hit can give back its place under --times.
 	mayLetGo bool
 	keeps    bool // its hits are snapshots
+	holds    bool // its threads wait for their verdicts
 
 	touched     map[uint64]bool // entries
 	promised    map[string]promise
@@ -60,14 +63,21 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 	if !isNeeded() {
 		return nil
 	}
+	if n.unstored.storeIn(c.hits); len(n.unstored.waiting) > 0 {
+		c.hasUnsaved.Store(true)
+	}
 	w := &write{count: n, touched: map[uint64]bool{}, listed: map[string]promise{}}
 	var test hitcount.Test
 	n.locked(func() { w.calls, test = slices.Collect(maps.Values(n.calls)), n.test })
 	w.roster, w.memories = c.fleet.Hosts(), c.fleet.Memories() // after the calls, so that it has their hosts
 	intent, stands := c.fleet.Intent(n.breakpoint)
 	w.mayLetGo, w.keeps = intent.Stops() || intent.Keeps(), intent.Keeps()
+	w.holds = w.mayLetGo || intent.Location == api.AtError && intent.Times > 0
 	if stands && slices.ContainsFunc(w.calls, func(c *call) bool { return c.WantsShare }) {
 		w.sharers = max(1, c.fleet.Sharers(n.breakpoint))
+	}
+	if stands && slices.ContainsFunc(w.calls, func(c *call) bool { return c.Report.Wanted > c.Report.Limit }) {
+		w.mayPass = c.fleet.MayPass(n.breakpoint)
 	}
 	var hasRun bool
 	err := c.hits.Update(func(tx *store.Tx) []hitlog.HostRecord {
@@ -105,20 +115,6 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 	}
 	w.publish()
 	return nil
-}
-
-// goOnUnsaved keeps a count in memory, as a lone coordinator keeps its breakpoints, until its disk has room again. The hits wait on their hosts.
-func (w *write) goOnUnsaved() {
-	clear(w.saved)
-	maps.Copy(w.promised, w.kept) // their hits may have been in the transaction that failed
-	w.unsaved = w.promised
-	for id, p := range w.listed {
-		p.Record.Stack, p.Record.Builds, p.Record.Message = nil, nil, ""
-		w.unsaved[id] = p
-	}
-	for _, c := range w.calls {
-		c.reply.Unstored = true
-	}
 }
 
 // entry returns a counter's, or nil if it has never reported.
@@ -192,12 +188,16 @@ func (w *write) run() {
 		w.turns.afterWait(w.calls)
 	}
 	w.turns.advance(w.book, present)
+	w.poll()
 	w.skip()
 	w.numberInTurn()
 	w.skip()
 	w.turns.forShare = w.blockedBy == aShare
 	isStalled := !w.hasNumbered && !blocked.IsZero() && time.Since(blocked) >= stallTime
 	for _, c := range w.calls {
+		if w.next(c) == nil && w.earlier.isAsking && w.needsPoll(c) {
+			continue // its passes may need no records once the hosts have answered
+		}
 		if w.next(c) == nil || isStalled && !c.KnowsStall {
 			w.answer(c)
 		}
@@ -317,6 +317,7 @@ func (w *write) numberInTurn() {
 	if len(w.awaitedTurns()) > 0 {
 		w.blockedBy = aTurn
 	}
+	silent := w.silentHosts()
 	for len(offering) > 0 && w.blockedBy == nothing {
 		c := slices.MinFunc(offering, byFirstPass)
 		p, epoch := c.Passes[0], c.Report.Epoch
@@ -328,6 +329,9 @@ func (w *write) numberInTurn() {
 		if len(overdue) > 0 {
 			p.Record.Note = strings.TrimSuffix("counted ahead of earlier passes that are held up on host "+hosts.NameSome(overdue)+"; "+p.Record.Note, "; ")
 		}
+		if len(silent) > 0 && w.book.OrderMatters() {
+			p.Record.Note = strings.TrimSuffix("counted ahead of any earlier passes on host "+hosts.NameSome(silent)+", which did not answer; "+p.Record.Note, "; ")
+		}
 		if c.reply.Rulings[p.Record.ID].Met { // it has come twice, under two places
 			w.book.Void(epoch, p.Record.Waits.Pass)
 		} else if hit, ok := w.book.Number(hitcount.Pass{Epoch: epoch, Place: p.Record.Waits.Pass, Time: p.Record.Time.UnixNano(), Held: p.Held}); !ok {
@@ -335,6 +339,9 @@ func (w *write) numberInTurn() {
 			return
 		} else if hit != 0 {
 			w.list(c, p, hit)
+			c.met = append(c.met, hitcount.Span{First: p.Record.Waits.Pass, Last: p.Record.Waits.Pass, Number: hit})
+		} else {
+			c.missed = append(c.missed, p.Record.ID)
 		}
 		w.hasNumbered, w.turns.ends = true, time.Now().Add(turnTime)
 		if w.next(c) == nil {
