@@ -8,6 +8,7 @@ import (
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -38,12 +39,16 @@ func (a *hitService) listRuns(all bool) {
 
 func (a *hitService) recordOf(run losses.Run) hostapi.HitRecord {
 	intent, _ := a.orders.Intent(run.Breakpoint) // a run is listed even if its breakpoint is long forgotten
-	return hostapi.HitRecord{Hit: api.Hit{
+	record := hostapi.HitRecord{Hit: api.Hit{
 		ID: run.ID, Breakpoint: run.Breakpoint, Owner: intent.Owner, Kind: api.HitUndecided,
 		Process: run.Process, Group: run.Group, Host: a.uplink.HostName(),
 		File: intent.File, Line: intent.Line, Function: intent.Function,
 		Time: run.First, Until: run.Last, Passes: run.Passes, Note: run.Reason,
 	}}
+	if run.Withdrawn {
+		record.Verdict = hitlog.Unmet
+	}
+	return record
 }
 
 func sourceOf(m *members.Member) losses.Source {

@@ -9,7 +9,7 @@ import (
 type Fault struct {
 	Reason string `json:"reason"`
 	Passes int    `json:"passes"`
-	// Members stands in for Passes if the reason is StartedUnarmed, since nothing counted those.
+	// Members stands in for Passes if the reason is StartedUnarmed or StartedWithoutAgent, since nothing counted those.
 	Members int `json:"members,omitempty"`
 }
 
@@ -30,6 +30,9 @@ const MayBeFreed = "the condition tested memory that may have been freed, since 
 
 // NoKnownOwner is the reason for passes that a breakpoint for some requests could not trace to any request.
 const NoKnownOwner = "their goroutine runs no handler, and no variable on that line has a request's context"
+
+// StartedWithoutAgent is StartedUnarmed for a member that began while its host's agent was away.
+const StartedWithoutAgent = "the host had no agent, so passes from before the arming are not listed"
 
 // StartedUnarmed is the reason for the passes that a new member may have made before it could be armed.
 const StartedUnarmed = "no reader could read the symbols or the host had no room, so passes from before the arming are not listed"

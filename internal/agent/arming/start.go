@@ -51,7 +51,7 @@ func planFailure(m *members.Member) string {
 func (a *Armer) CountAllUnarmed(m *members.Member) {
 	for id, intent := range a.config.Orders.Get().Intents.ByID {
 		if !intent.Disabled && intent.Covers(m.Group) {
-			a.config.Losses.StartedUnarmed(id)
+			a.config.Losses.StartedWithoutAgent(id, 1+m.OthersUnarmed)
 		}
 	}
 	a.config.Losses.Flush()

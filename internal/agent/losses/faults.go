@@ -69,6 +69,13 @@ func (l *Table) StartedUnarmed(breakpoint int) {
 	l.chargeFault(breakpoint, api.Fault{Reason: api.StartedUnarmed, Members: 1})
 }
 
+// StartedWithoutAgent counts members that began to run while no agent could arm them.
+func (l *Table) StartedWithoutAgent(breakpoint, members int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.chargeFault(breakpoint, api.Fault{Reason: api.StartedWithoutAgent, Members: members})
+}
+
 // CountCopy counts an undecided pass that has a copy, and returns how many this agent has had under the breakpoint's present condition.
 func (l *Table) CountCopy(breakpoint int) int {
 	l.mu.Lock()

@@ -1,7 +1,6 @@
 package losses
 
 import (
-	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
@@ -76,11 +74,33 @@ func TestHitsThatReturnWithTheirDiskAreLostNoMore(t *testing.T) {
 	onEmptyDisk.Flush()
 	l := next()
 	l.SettleUnsent(hitlog.Versions{7: 1}, hitlog.Versions{7: 1})
-	var err error
-	if l.Flush(); l.At(1) > 1 {
-		t.Fatalf("%d of 1 hit count as lost", l.At(1))
-	} else if l.At(1) > 0 {
-		err = fmt.Errorf("the hit is listed, and its owner is told %+v", l.FaultsAt(1))
+	if l.Flush(); l.At(1) != 0 || len(l.FaultsAt(1)) > 0 {
+		t.Errorf("the hit is listed, and its owner is told of %d: %+v", l.At(1), l.FaultsAt(1))
 	}
-	knownbug.Expect(t, "returned-disk-leaves-its-run", err)
+	if runs := l.RunsToList(true); len(runs) != 1 || !runs[0].Withdrawn {
+		t.Errorf("the runs are %+v", runs)
+	}
+}
+
+func TestADiskThatReturnsWithSomeHitsLeavesARunOfTheRest(t *testing.T) {
+	next := agentsOfOneBoot(t)
+	first := next()
+	for i := range uint64(5) {
+		first.NoteUnsent([]UnsentHit{{1, Span{i + 1, hitlog.Stamp{Run: 7, Number: i + 1}}}})
+	}
+	onEmptyDisk := next()
+	onEmptyDisk.SettleUnsent(nil, nil)
+	onEmptyDisk.GiveUp(1, Source{}, 10, api.WaitedOnLostDisk) // in the same run
+	listed := onEmptyDisk.RunsToList(true)
+	l := next()
+	l.RunsToList(true)
+	l.ForgetListedRuns()
+	for range 2 {
+		l.SettleUnsent(hitlog.Versions{7: 3}, nil)
+	}
+	expectTold(t, l, 1, api.Fault{Reason: api.WaitedOnLostDisk, Passes: 12})
+	runs := l.RunsToList(true)
+	if len(runs) != 2 || runs[0].ID != listed[0].ID || !runs[0].Withdrawn || runs[1].Withdrawn || runs[1].Passes != 12 {
+		t.Errorf("after %+v, the runs are %+v", listed, runs)
+	}
 }

@@ -57,6 +57,7 @@ type lossCounts struct {
 	InRings  map[string]map[int]int `json:"also_in_rings"` // by queue and breakpoint, the passes that their rings have too
 
 	Unsent   []unsentHits        `json:"unsent,omitempty"`
+	Missing  []missingHits       `json:"missing,omitempty"`
 	Offered  map[int]bool        `json:"offered,omitempty"`  // see NoteOffer
 	Departed map[uint64][]uint64 `json:"departed,omitempty"` // by process, the places that Depart may not have freed
 
@@ -106,7 +107,7 @@ func (l *Table) KeepOnly(orders hostapi.Orders) {
 		for _, backlog := range l.counts.Backlogs {
 			clear(backlog.Waiting)
 		}
-		l.counts.Unsent, l.counts.Runs = nil, nil
+		l.counts.Unsent, l.counts.Missing, l.counts.Runs = nil, nil, nil
 		clear(l.openRuns)
 	}
 	l.counts.Fleet = orders.Fleet

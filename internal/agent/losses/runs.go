@@ -33,6 +33,8 @@ type Run struct {
 	Last  time.Time `json:"last"`
 
 	Listings int `json:"listings"`
+	// Withdrawn says that its next listing takes it off the list.
+	Withdrawn bool `json:"withdrawn,omitempty"`
 
 	// A new agent has none of these, and so lists each run again. Its disk may be an empty one.
 	listed int       // how many of the passes
@@ -107,6 +109,7 @@ func (l *Table) ForgetListedRuns() {
 		if l.openRuns[run.runKey] == run {
 			delete(l.openRuns, run.runKey)
 		}
+		l.noteEndOf(run)
 		l.saveSoon()
 		return true
 	})

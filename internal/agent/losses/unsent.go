@@ -58,6 +58,7 @@ func (l *Table) addUnsent(hits []UnsentHit) {
 func (l *Table) SettleUnsent(here, there hitlog.Versions) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.takeBackReturned(here, there)
 	l.counts.Unsent = slices.DeleteFunc(l.counts.Unsent, func(unsent unsentHits) bool {
 		run, last := unsent.Last.Run, unsent.Last.Number
 		if there[run] >= last {
@@ -66,18 +67,7 @@ func (l *Table) SettleUnsent(here, there hitlog.Versions) {
 		if unsent.ours || here[run] >= last {
 			return false
 		}
-		kept, all := max(here[run], there[run]), 0
-		for _, count := range unsent.Hits {
-			all += count
-		}
-		// If a disk has a part of the writes, the sums do not say whose hits those are, unless all are one breakpoint's.
-		reason := api.WaitedOnLostDisk
-		if kept >= unsent.First && (len(unsent.Hits) > 1 || uint64(all) != last-unsent.First+1) {
-			reason = api.AtMostOnLostDisk
-		}
-		for breakpoint, count := range unsent.Hits {
-			l.chargeLost(breakpoint, Source{}, min(count, int(last-kept)), reason)
-		}
+		l.chargeMissing(unsent, max(here[run], there[run]))
 		return true
 	})
 }

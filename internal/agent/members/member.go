@@ -26,6 +26,8 @@ type Record struct {
 	Began int64 `json:"began"`
 	// Unguarded is as for trap.Process. Such a member takes only breakpoints that are forced.
 	Unguarded string `json:"unguarded,omitempty"`
+	// OthersUnarmed is how many more of its group StartedUnarmed stands for. They have ended.
+	OthersUnarmed int `json:"others_unarmed,omitempty"`
 	// StartedUnarmed says that it started with no agent, and that none has counted that yet.
 	StartedUnarmed bool     `json:"started_unarmed,omitempty"`
 	Libraries      []string `json:"libraries,omitempty"` // that it started with

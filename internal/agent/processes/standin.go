@@ -61,8 +61,9 @@ type standIn struct {
 	launchHooks
 	tagKey       token.TagKey
 	patientUntil time.Time
-	prepared     sync.Map // of *members.Member, by proc.ID
-	started      sync.Map // of *members.Member
+	uncounted    []members.Record // see dropEnded
+	prepared     sync.Map         // of *members.Member, by proc.ID
+	started      sync.Map         // of *members.Member
 }
 
 func (s *standIn) open() (err error) {
@@ -87,16 +88,33 @@ func (s *standIn) list(m *members.Member) {
 
 // isNeeded also forgets the commands that have ended. They were never armed, so their files have no hits.
 func (s *standIn) isNeeded() bool {
+	if clock.HasAgent(s.config.Dir.ClockPage()) {
+		return false
+	}
 	for key := range s.started.Range {
 		if m := key.(*members.Member); !m.ID.Alive() {
-			s.config.Dir.Drop(m.Incarnation)
+			s.dropEnded(m.Record)
 			s.started.Delete(m)
 			s.config.Members.Edit(func(list []*members.Member) []*members.Member {
 				return slices.DeleteFunc(list, func(other *members.Member) bool { return other == m })
 			})
 		}
 	}
-	return !clock.HasAgent(s.config.Dir.ClockPage()) && s.config.Members.Find(func(m *members.Member) bool { return m.ID.Alive() }) != nil
+	return s.config.Members.Find(func(m *members.Member) bool { return m.ID.Alive() }) != nil
+}
+
+// dropEnded leaves one record for all of a group's programs that ran unarmed, so that the next agent counts them.
+func (s *standIn) dropEnded(ended members.Record) {
+	if ended.StartedUnarmed {
+		i := slices.IndexFunc(s.uncounted, func(kept members.Record) bool { return kept.Group == ended.Group })
+		if i < 0 {
+			s.uncounted = append(s.uncounted, ended)
+			return
+		}
+		s.uncounted[i].OthersUnarmed++
+		s.config.Dir.Save(s.uncounted[i])
+	}
+	s.config.Dir.Drop(ended.Incarnation)
 }
 
 func (s *standIn) Prepare(_ context.Context, p launch.Process, t *tracee.Tracee) error {

@@ -98,7 +98,7 @@ func Fault(fault api.Fault) string {
 		return fmt.Sprintf("it gave up %s: %s", passes, fault.Reason)
 	case api.MayBeFreed:
 		return fmt.Sprintf("it ruled out %s, but %s", passes, fault.Reason)
-	case api.StartedUnarmed:
+	case api.StartedUnarmed, api.StartedWithoutAgent:
 		return fmt.Sprintf("%s started unarmed: %s", Count(fault.Members, "member"), fault.Reason)
 	case api.NoKnownOwner:
 		return fmt.Sprintf("%s had no known owner: %s", passes, fault.Reason)
