@@ -100,10 +100,11 @@ func TestCountedPassesThatWaitForAReaderOutliveTheirDisk(t *testing.T) {
 	rig.Check(t, c.Coordinator.Restart())
 	rig.Check(t, c.Hosts[0].Restart())
 	c.awaitStatus("both hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
-	rig.Until(t, "each pass is listed", func() bool { return c.breakpoints()[0].Undecided >= passes })
+	// A thread whose agent was late has copied itself. The next agent reads that copy, so such a pass is counted instead.
+	rig.Until(t, "each pass is listed or counted", func() bool { b := c.breakpoints()[0]; return b.Undecided+b.Passes >= passes })
 	c.Admin.Do("disable", "1") // which waits for all that the hosts have to say
 	undecided := rig.Ask[struct{ Undecided []api.Hit }](c.Admin, "hits").Undecided
-	if len(undecided) != passes || slices.ContainsFunc(undecided, func(pass api.Hit) bool { return pass.Passes > 0 }) {
-		t.Errorf("the undecided passes are %+v", undecided)
+	if counted := c.breakpoints()[0].Passes; len(undecided)+counted != passes || slices.ContainsFunc(undecided, func(pass api.Hit) bool { return pass.Passes > 0 }) {
+		t.Errorf("%d passes are counted, and the undecided ones are %+v", counted, undecided)
 	}
 }
