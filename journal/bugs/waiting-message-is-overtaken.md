@@ -4,5 +4,5 @@ Open. Found by a model tester's [checker runs](../checker-runs.md).
 
 - **How it showed.** Under faults, one process's logpoint hits were out of order.
 - **Cause.** A pass that goes to the disk to wait for a reader gives up its turn. Later hits that need no reader, since they have no copy, are listed at once.
-- **Fix.** None has been tried. Those hits would have to wait in the reader's queue too, though they could be listed.
+- **Tried.** Unread hits of logpoints joined the reader's queue while it had copies on the disk. In one run the test then had the right order, and all 30,001 hits. It was not kept: one stored copy would hide every logpoint's hits on its host until a reader came, and the queue's limit, in bytes of copies, would not bound them. It needs a queue for each process, with a bound.
 - **Test.** `TestAMessageThatWaitedForAReaderKeepsItsOrder`, which is expected to fail.
