@@ -74,6 +74,16 @@ var returns = locator{"a return with values", func(decl ast.Node) (places []plac
 	return places
 }}
 
+// beforeGo is ahead of each go statement.
+var beforeGo = locator{"a go statement", func(decl ast.Node) (places []place) {
+	statements(decl, func(stmt ast.Stmt) {
+		if _, ok := stmt.(*ast.GoStmt); ok {
+			places = append(places, place{pos: stmt.Pos(), format: "%s; "})
+		}
+	})
+	return places
+}}
+
 // before is ahead of the one statement that calls name, or makes a literal of that type.
 func before(name string) locator {
 	return beside(name, func(stmt ast.Stmt) place { return place{pos: stmt.Pos(), format: "%s; "} })

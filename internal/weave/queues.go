@@ -30,6 +30,8 @@ var natsPlan = plan{
 		{in: "Conn.respHandler", at: entry, code: "$0.lullCutTail()"},
 		{in: "Msg.Respond", at: entry, code: "defer lullRespond().End()"},
 		{in: "Msg.RespondMsg", at: entry, code: "defer lullRespond().End()"},
+		{in: "Conn.processInfo", at: entry, code: "$recv.lull.noteInfo($0)"},
+		{in: "Conn.parseInfo", at: entry.ifAny(), code: "$recv.lull.noteInfo($0)"},
 		{in: "Conn.processErr", at: entry, code: "if $recv.lullIsRefusal($0) { return }"},
 		{in: "Conn.processMsg", at: entry, code: "if $recv.lullIsOwn($0) { return }"},
 		{in: "Conn.processMsg", at: entry, code: "var lull lullArrival; $0, $recv.ps.ma.hdr = lull.cutToken($0, $recv.ps.ma.hdr)"},
@@ -101,6 +103,7 @@ var saramaPlan = plan{
 		{in: "partitionSet", at: lastField, code: "lullWasSent bool"},
 		{in: "partitionConsumer", at: lastField, code: topicsField},
 		{in: "syncProducer.*", at: afterEach("msg.expectation = expectation"), code: "msg.lullSentWith($0)"},
+		{in: "syncProducer.SendMessages", at: beforeGo.ifAny(), code: "for _, msg := range $0 { msg.LullSent() }"}, // older versions send on another goroutine
 		{in: "asyncProducer.dispatcher", at: before("ByteSize"), code: "msg.lullAccept()"},
 		{in: "produceSet.buildRequest", at: entry, code: "$recv.lullMark()"},
 		{in: "asyncProducer.returnSuccesses", at: entry, code: "lullFinish($0, nil)"},

@@ -68,7 +68,7 @@ func compile(args []string) error {
 	if err := runTool(args); err != nil {
 		return err
 	}
-	const remedy = "Use Go 1.25 to 1.28 and grpc-go 1.56 or later, or a newer lull."
+	const remedy = "Use Go 1.25 to 1.28, grpc-go 1.56 or later, etcd 3.6 or later and the queue libraries' versions in docs/links.md, or a newer lull."
 	folder := filepath.Dir(args[len(args)-1])
 	if p.transport == "" {
 		return fmt.Errorf("cannot add caller context to %s in %s: %w\n%s A plain go build still works with lull, without stacks across services",

@@ -26,6 +26,16 @@ const (
 type lullStreams struct {
 	lullQuestions
 	open sync.Map // of a chan []byte for the answer, by reply subject
+	// isOffered is whether the server runs JetStream. The connection's lock guards it.
+	isOffered bool
+}
+
+// noteInfo reads what a server says of itself. Older versions of the library do not keep this part.
+func (s *lullStreams) noteInfo(text string) {
+	var info struct{ JetStream bool }
+	if json.Unmarshal([]byte(text), &info) == nil {
+		s.isOffered = info.JetStream
+	}
 }
 
 type lullStreamList struct {
@@ -49,7 +59,7 @@ type lullStream struct {
 // A message that is known to be stored must have its stream in the list. It is otherwise in another account or domain.
 func (nc *Conn) lullStreamsTakeToken(subject string, isStored bool) bool {
 	nc.mu.RLock()
-	isUp, mayHaveStreams := nc.status == CONNECTED, nc.info.JetStream || nc.info.Cluster != ""
+	isUp, mayHaveStreams := nc.status == CONNECTED, nc.lull.isOffered || nc.info.Cluster != ""
 	nc.mu.RUnlock()
 	if !isUp || !mayHaveStreams && !isStored {
 		return isUp

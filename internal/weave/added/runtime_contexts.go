@@ -27,8 +27,15 @@ func LullKnowRequests(request any, context uintptr) {
 }
 
 // LullHeldBy returns the one request that a context or its parents have in a field, or nil.
-func LullHeldBy(context LullContext) *LullInbound {
-	s := lullSearch{context: lullHTTPRequest.contextType, left: 64}
+func LullHeldBy(context LullContext) *LullInbound { return lullSearch{left: 64}.run(context) }
+
+// lullRequestIn also finds the request that a context's Value would return. It does not
+// call that method, which may be the program's own and take a lock that its caller holds.
+func lullRequestIn(context LullContext) *LullInbound {
+	return lullSearch{left: 4 * LullMaxContextDepth, findsValues: true}.run(context)
+}
+
+func (s lullSearch) run(context LullContext) *LullInbound {
 	s.inInterface((*iface)(noescape(unsafe.Pointer(&context))))
 	if s.several {
 		return nil
@@ -37,10 +44,37 @@ func LullHeldBy(context LullContext) *LullInbound {
 }
 
 type lullSearch struct {
-	context *abi.Type
-	left    int // structs to look into
-	found   *LullInbound
-	several bool
+	left        int // structs to look into
+	findsValues bool
+	found       *LullInbound
+	several     bool
+}
+
+func (s *lullSearch) add(in *LullInbound) {
+	s.found, s.several = in, s.several || s.found != nil && s.found != in
+}
+
+// mayBeParent is also true of an embedded interface of the program's own, which may extend context.Context.
+func (s *lullSearch) mayBeParent(field *abi.StructField) bool {
+	return field.Typ == lullHTTPRequest.contextType ||
+		s.findsValues && field.Embedded() && field.Typ.Kind() == abi.Interface && len(field.Typ.InterfaceType().Methods) > 0
+}
+
+// inServers reports whether a struct is the context that a server gave its handler, and takes the request from it.
+func (s *lullSearch) inServers(t *abi.Type, at unsafe.Pointer) bool {
+	for _, field := range t.StructType().Fields {
+		switch value := add(at, field.Offset); field.Typ {
+		case abi.TypeFor[LullCarrier]():
+			s.add((*LullCarrier)(value).Request)
+			return true
+		case abi.TypeFor[*LullInbound](): // fasthttp uses a context again, so it counts only on its request's goroutines
+			if in := *(**LullInbound)(value); in != nil && in == getg().lull.Serving {
+				s.add(in)
+			}
+			return true
+		}
+	}
+	return false
 }
 
 func (s *lullSearch) inInterface(i *iface) {
@@ -59,7 +93,7 @@ func (s *lullSearch) inValue(t *abi.Type, at unsafe.Pointer, fixed bool) {
 	if t.Kind() == abi.Pointer {
 		t, at, fixed = t.Elem(), *(*unsafe.Pointer)(at), false
 	}
-	if s.left--; s.left < 0 || at == nil || t.Kind() != abi.Struct || !t.Pointers() {
+	if s.left--; s.left < 0 || at == nil || t.Kind() != abi.Struct || !t.Pointers() || s.findsValues && s.inServers(t, at) {
 		return
 	}
 	for _, field := range t.StructType().Fields {
@@ -68,9 +102,9 @@ func (s *lullSearch) inValue(t *abi.Type, at unsafe.Pointer, fixed bool) {
 			if request := *(*unsafe.Pointer)(value); request != nil {
 				s.inChanging(add(request, lullHTTPRequest.context))
 			}
-		case field.Typ == s.context && (fixed || toRType(t).pkgpath() == "context"): // that package never replaces a parent
+		case s.mayBeParent(&field) && (fixed || toRType(t).pkgpath() == "context"): // that package never replaces a parent
 			s.inInterface((*iface)(value))
-		case field.Typ == s.context:
+		case s.mayBeParent(&field):
 			s.inChanging(value)
 		case field.Embedded():
 			s.inValue(field.Typ, value, fixed)
@@ -93,8 +127,7 @@ func (s *lullSearch) inChanging(context unsafe.Pointer) {
 		}
 		n := *(*node)(unsafe.Pointer(at))
 		if n.request != 0 && n.seal == n.request^LullSeal {
-			in := (*LullInbound)(unsafe.Pointer(n.request))
-			s.found, s.several = in, s.several || s.found != nil && s.found != in
+			s.add((*LullInbound)(unsafe.Pointer(n.request)))
 			return
 		}
 		at = n.parent

@@ -47,6 +47,8 @@ type lullPrivate struct {
 	request any
 	// sendsFor is the request in the context of the function that is about to send a message.
 	sendsFor *LullInbound
+	// sender is an address in the code of that function.
+	sender uintptr
 	// complaint is from a goroutine that runs the handler in its place.
 	complaint atomic.Pointer[lullComplaint]
 }

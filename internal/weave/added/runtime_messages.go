@@ -65,12 +65,7 @@ func (m LullMessages) note(ctx LullContext, anyRequest bool) (call LullCall) {
 	if !m.MayMark() || gp.lull.Sheltered != 0 {
 		return call
 	}
-	named := lullPrivateOf(gp).sendsFor
-	lullPrivateOf(gp).sendsFor = nil
-	if ctx != nil {
-		named = lullRequestIn(ctx)
-	}
-	in, proven := lullClaim(gp, named)
+	in, proven := lullClaim(gp, lullNamedFor(gp, ctx))
 	call = LullCall{Serving: in, LullCallTraits: LullCallTraits{Step: lullStepOf(gp, in, proven), Proven: proven}}
 	if !anyRequest && !call.IsFollowed() {
 		return LullCall{}
@@ -331,25 +326,6 @@ func (LullMessages) Work() *LullInbound { return lullWork() }
 func (LullMessages) Resume(before *LullInbound) { lullResume(before) }
 
 // These are for the program's own code. See package keep.
-
-// lullSendFor gives a context to this goroutine's next message, if that has none. Nil takes it back.
-//
-//go:linkname lullSendFor
-func lullSendFor(ctx LullContext) {
-	if (LullMessages{}).MayMark() {
-		lullPrivateOf(getg()).sendsFor = lullRequestIn(ctx)
-	}
-}
-
-func lullRequestIn(ctx LullContext) *LullInbound {
-	if ctx == nil {
-		return nil
-	}
-	if in, _ := ctx.Value(LullKey{}).(*LullInbound); in != nil {
-		return in
-	}
-	return LullHeldBy(ctx)
-}
 
 //go:linkname lullWork
 func lullWork() *LullInbound { return getg().lull.Serving }

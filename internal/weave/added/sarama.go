@@ -2,7 +2,11 @@
 
 package sarama
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/rcrowley/go-metrics"
+)
 
 // LullMessage returns what the message came with.
 func (m *ConsumerMessage) LullMessage() *sync.LullMessage {
@@ -87,8 +91,9 @@ func (p *asyncProducer) lullSettingsOf(topic string, partition int32) lullSettin
 		if err != nil {
 			return nil
 		}
-		broker := NewBroker(leader.Addr())
-		if broker.Open(p.conf) != nil {
+		broker, config := NewBroker(leader.Addr()), *p.conf
+		config.MetricRegistry = metrics.NewRegistry() // closing a broker removes the metrics that all brokers share
+		if broker.Open(&config) != nil {
 			return nil
 		}
 		defer broker.Close()

@@ -23,9 +23,6 @@ func (m *messageEditor) doubt(body *ast.BlockStmt) (edited bool) {
 		if assignment, ok := node.(*ast.AssignStmt); ok {
 			isAssigned = isAssigned || slices.ContainsFunc(assignment.Lhs, func(e ast.Expr) bool { return m.messageNamed(e) != nil })
 		}
-		for _, stmt := range m.underSecondMessage(node) {
-			uses = append(uses, use{stmt: stmt, unnamed: true})
-		}
 		for _, stmt := range statementsOf(node) {
 			if !is[*ast.CaseClause](stmt) && !is[*ast.CommClause](stmt) {
 				variables, unnamed := m.messagesIn(stmt)
@@ -55,34 +52,16 @@ func (m *messageEditor) doubt(body *ast.BlockStmt) (edited bool) {
 	return edited
 }
 
-// underSecondMessage returns the first statement of each block of an if, a switch or a for whose head
-// declares a message that may be an old one: it has been looked up, or the code already has another.
-func (m *messageEditor) underSecondMessage(node ast.Node) (firsts []ast.Stmt) {
-	var head ast.Stmt
-	switch node := node.(type) {
-	case *ast.IfStmt:
-		head = node.Init
-	case *ast.SwitchStmt:
-		head = node.Init
-	case *ast.ForStmt:
-		head = node.Init
-	}
-	declared, ok := head.(*ast.AssignStmt)
-	if !ok || isLiteral(declared.Rhs[0]) || m.takeOf(declared.Lhs...) == "" {
-		return nil
-	}
-	receive, isUnary := declared.Rhs[0].(*ast.UnaryExpr)
-	isOwn := is[*ast.CallExpr](declared.Rhs[0]) || isUnary && receive.Op == token.ARROW
+// beginsTurn reports whether the head of an if, a switch or a for declares a message
+// to work on. It may instead be an old one: it has been looked up, or the code already has another.
+func (m *messageEditor) beginsTurn(head *ast.AssignStmt) bool {
 	for v := range m.taken {
-		isOwn = isOwn && (v == nil || v.Pos() >= head.Pos() || v.Parent() == nil || !v.Parent().Contains(head.Pos()))
-	}
-	ast.Inspect(node, func(inner ast.Node) bool {
-		if list := statementsOf(inner); len(list) > 0 && !is[*ast.CaseClause](list[0]) && !is[*ast.CommClause](list[0]) {
-			firsts = append(firsts, list[0])
+		if v != nil && v.Pos() < head.Pos() && v.Parent() != nil && v.Parent().Contains(head.Pos()) {
+			return false
 		}
-		return !isOwn && !is[*ast.FuncLit](inner)
-	})
-	return firsts
+	}
+	receive, isUnary := head.Rhs[0].(*ast.UnaryExpr)
+	return is[*ast.CallExpr](head.Rhs[0]) || isUnary && receive.Op == token.ARROW
 }
 
 // messageNamed returns the variable that an expression names, if that is a message which was declared elsewhere.

@@ -174,7 +174,7 @@ func (m *messageEditor) loopsIn(root ast.Node, inLoop bool) {
 // declaredInHead takes the message that the first statement of an if, a switch or a for declares, in each of its branches.
 func (m *messageEditor) declaredInHead(head ast.Node, init ast.Stmt, branches ...ast.Stmt) {
 	declared, ok := init.(*ast.AssignStmt)
-	if !ok || isLiteral(declared.Rhs[0]) {
+	if !ok || !m.beginsTurn(declared) {
 		return
 	}
 	for _, branch := range branches {

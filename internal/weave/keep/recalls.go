@@ -23,6 +23,7 @@ func (m *messageEditor) recall(root ast.Node, fresh []cell) (edited bool) {
 		fresh := slices.Clone(fresh)
 		for _, stmt := range list {
 			edited = m.recallBefore(stmt, fresh) || edited
+			fresh = append(fresh, m.decoded(stmt)...)
 			edited = m.recall(stmt, fresh) || edited
 			fresh = append(fresh, m.overwritten(stmt, fresh)...)
 		}
@@ -68,6 +69,43 @@ func (m *messageEditor) overwritten(stmt ast.Stmt, fresh []cell) (cells []cell) 
 	return cells
 }
 
+// decoded returns the variables that a statement's calls overwrite, outside its blocks.
+func (m *messageEditor) decoded(stmt ast.Stmt) (cells []cell) {
+	ast.Inspect(stmt, func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.CallExpr:
+			for _, f := range fillsOf(m.Info, node, m.Path) {
+				if f.replaces {
+					cells = append(cells, cellOf(m.Info, f.place))
+				}
+			}
+		case *ast.IfStmt:
+			return node == stmt // one behind an else may not run
+		case *ast.BlockStmt, *ast.CaseClause, *ast.CommClause:
+			return false
+		}
+		return true
+	})
+	return cells
+}
+
+// keysTested returns the keys of a look-up that keeps only its flag, as "_, ok := seen[key]" does. It is nil for other statements.
+func (m *messageEditor) keysTested(stmt *ast.AssignStmt) []ast.Expr {
+	if len(stmt.Lhs) != 2 || len(stmt.Rhs) != 1 || types.ExprString(stmt.Lhs[0]) != "_" {
+		return nil
+	}
+	switch lookup := stmt.Rhs[0].(type) {
+	case *ast.IndexExpr:
+		return []ast.Expr{lookup.Index}
+	case *ast.CallExpr:
+		method, ok := lookup.Fun.(*ast.SelectorExpr)
+		if ok && isContainer(m.TypeOf(method.X), m.Path) && m.TypeOf(stmt.Lhs[1]) == types.Typ[types.Bool] {
+			return lookup.Args
+		}
+	}
+	return nil
+}
+
 // extends reports whether a statement is x = append(x, ...).
 func (m *messageEditor) extends(stmt *ast.AssignStmt) bool {
 	slice := appendedTo(stmt)
@@ -77,9 +115,17 @@ func (m *messageEditor) extends(stmt *ast.AssignStmt) bool {
 // readsStore reports whether a statement, outside its blocks, may use what an earlier message left.
 func (m *messageEditor) readsStore(stmt ast.Stmt, fresh []cell) (reads bool) {
 	var visit func(ast.Node) bool
+	onlyWritten := map[ast.Node]bool{}
 	visit = func(node ast.Node) bool {
+		if onlyWritten[node] {
+			return false
+		}
 		switch node := node.(type) {
 		case *ast.AssignStmt:
+			if keys := m.keysTested(node); keys != nil {
+				eachNode(keys, visit)
+				return false
+			}
 			if m.extends(node) {
 				eachNode(node.Rhs[0].(*ast.CallExpr).Args[1:], visit)
 				return false
@@ -98,6 +144,9 @@ func (m *messageEditor) readsStore(stmt ast.Stmt, fresh []cell) (reads bool) {
 				return false // it is a flag, or the state of something that the current message names
 			}
 		case *ast.CallExpr:
+			for _, f := range fillsOf(m.Info, node, m.Path) {
+				onlyWritten[f.argument] = f.replaces || f.adds
+			}
 			if method, ok := node.Fun.(*ast.SelectorExpr); ok && isContainer(m.TypeOf(method.X), m.Path) && !m.takesOut(node, stmt) {
 				eachNode(node.Args, visit)
 				return false

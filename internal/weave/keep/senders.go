@@ -7,16 +7,36 @@ import (
 	"go/types"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // senderSupport is the part of Support that these edits need.
 const senderSupport = `
 //go:linkname lullSendFor runtime.lullSendFor
 func lullSendFor(context interface{ Value(interface{}) interface{} })
+
+//go:linkname lullEnterSender runtime.lullEnterSender
+func lullEnterSender() (outerFor lullUnsafe.Pointer, outer uintptr)
+
+//go:linkname lullLeaveSender runtime.lullLeaveSender
+func lullLeaveSender(outerFor lullUnsafe.Pointer, outer uintptr)
 `
 
-// contextlessSend matches the full names of those libraries' methods.
-var contextlessSend = regexp.MustCompile(`^\(\*?github\.com/(nats-io/nats\.go|IBM/sarama|hashicorp/raft)\b.*\)\.(Publish\w*|Request(Msg)?|SendMessages?|Input|Apply(Log)?)$`)
+var (
+	sendName    = regexp.MustCompile(`^(Publish\w*|Request(Msg)?|SendMessages?|Input|Apply(Log)?)$`)
+	sendLibrary = regexp.MustCompile(`github\.com/(nats-io/nats\.go|IBM/sarama|hashicorp/raft)\b`)
+)
+
+// maySend reports whether a method is one of those libraries', or that of an interface which may stand for one. The runtime sees whether it does.
+func maySend(method *types.Func) bool {
+	receiver := method.Signature().Recv()
+	if receiver == nil || !sendName.MatchString(method.Name()) {
+		return false
+	}
+	signature := method.Signature().String()
+	isAlike := sendLibrary.MatchString(signature) || strings.HasPrefix(method.Name(), "Publish") && strings.Contains(signature, "[]byte)")
+	return sendLibrary.MatchString(method.FullName()) || types.IsInterface(receiver.Type()) && isAlike
+}
 
 // sender edits a function that has one context among its arguments.
 func (m *messageEditor) sender(head ast.Node, signature *ast.FuncType, body *ast.BlockStmt) {
@@ -35,10 +55,13 @@ func (m *messageEditor) sender(head ast.Node, signature *ast.FuncType, body *ast
 	eachStatement(body, func(stmt ast.Stmt) {
 		if !is[*ast.CaseClause](stmt) && !is[*ast.CommClause](stmt) && m.sends(stmt) {
 			m.late = append(m.late, Edit{At: stmt.Pos(), Text: "lullSendFor(" + contexts[0] + "); "})
+			if is[*ast.DeferStmt](stmt) { // the context may be another by the time that it runs
+				m.late = append(m.late, Edit{At: stmt.End(), Text: "; defer lullSendFor(" + contexts[0] + ")"})
+			}
 		}
 	})
 	if len(m.late) > edits {
-		m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, "defer lullSendFor(nil); ")})
+		m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, "defer lullLeaveSender(lullEnterSender()); ")})
 	}
 }
 
@@ -67,7 +90,7 @@ func (m *messageEditor) sends(stmt ast.Stmt) (found bool) {
 	visit = func(node ast.Node) bool {
 		if name, ok := node.(*ast.Ident); ok {
 			method, ok := m.Uses[name].(*types.Func)
-			found = found || ok && contextlessSend.MatchString(method.FullName())
+			found = found || ok && maySend(method)
 		}
 		return inHead(node, visit)
 	}

@@ -64,6 +64,7 @@ type flows struct {
 	aliases, aliased           graph         // between a variable and those that refer into it, each way
 	outer, given               map[cell]bool // variables that a turn uses from outside, and the other arguments of a message's function
 	writes                     []write
+	methods                    map[string][]*types.Func // the package's own, by name
 }
 
 // stores is what the edits need of a package's flows.
@@ -84,7 +85,7 @@ func findStores(path string, shards []*shard) stores {
 	if !hasMessages {
 		return stores{}
 	}
-	f := &flows{path, graph{}, graph{}, graph{}, graph{}, graph{}, map[cell]bool{}, map[cell]bool{}, nil}
+	f := &flows{path, graph{}, graph{}, graph{}, graph{}, graph{}, map[cell]bool{}, map[cell]bool{}, nil, methodsOf(shards)}
 	for _, s := range shards {
 		for _, file := range s.files {
 			ast.PreorderStack(file, nil, flowReader{f, s.Info}.visit)
@@ -109,6 +110,18 @@ func findStores(path string, shards []*shard) stores {
 		}
 	}
 	return stores{places, data}
+}
+
+func methodsOf(shards []*shard) map[string][]*types.Func {
+	methods := map[string][]*types.Func{}
+	for _, s := range shards {
+		for _, v := range s.Defs {
+			if method, ok := v.(*types.Func); ok && method.Signature().Recv() != nil && !types.IsInterface(method.Signature().Recv().Type()) {
+				methods[method.Name()] = append(methods[method.Name()], method)
+			}
+		}
+	}
+	return methods
 }
 
 // A flowReader reads the flows of one shard.
@@ -246,6 +259,19 @@ func (r flowReader) call(call *ast.CallExpr) {
 		r.alias(callee.Signature().Recv(), method.X)
 		r.passed.add(r.sources(method.X), callee.Signature().Recv().Pos())
 	}
+	fills := fillsOf(r.Info, call, r.path)
+	if method != nil {
+		r.callThroughInterface(method, call.Args)
+		if maker, ok := method.X.(*ast.CallExpr); ok { // as in NewEncoder(&buffer).Encode(value)
+			fills = append(fills, fillsOf(r.Info, maker, r.path)...)
+		}
+	}
+	for _, f := range fills {
+		if !isMessage(r.TypeOf(f.argument)) {
+			r.writeInto(f.place, r.operands(call))
+			r.writes[len(r.writes)-1].isWhole = is[*ast.Ident](f.place)
+		}
+	}
 	for i := 0; i < len(call.Args) && signature.Params().Len() > 0; i++ {
 		argument, parameter := call.Args[i], signature.Params().At(min(i, signature.Params().Len()-1))
 		if parameter.Pkg() != nil && parameter.Pkg().Path() == r.path {
@@ -259,6 +285,27 @@ func (r flowReader) call(call *ast.CallExpr) {
 		}
 		if method != nil && isContainer(r.TypeOf(method.X), r.path) {
 			r.writeInto(method.X, r.sources(argument))
+		}
+	}
+}
+
+// callThroughInterface takes a call of an interface's method for one of each method of the package that looks like it.
+func (r flowReader) callThroughInterface(method *ast.SelectorExpr, arguments []ast.Expr) {
+	abstract, ok := r.Uses[method.Sel].(*types.Func)
+	if !ok || abstract.Signature().Recv() == nil || !types.IsInterface(abstract.Signature().Recv().Type()) {
+		return
+	}
+	for _, own := range r.methods[abstract.Name()] {
+		parameters := own.Signature().Params()
+		if parameters.Len() != abstract.Signature().Params().Len() || own.Signature().Results().Len() != abstract.Signature().Results().Len() {
+			continue
+		}
+		r.alias(own.Signature().Recv(), method.X)
+		r.returned.add([]cell{own.Pos()}, abstract.Pos())
+		for i := 0; i < len(arguments) && parameters.Len() > 0; i++ {
+			parameter := parameters.At(min(i, parameters.Len()-1))
+			r.alias(parameter, arguments[i])
+			r.passed.add(r.sources(arguments[i]), parameter.Pos())
 		}
 	}
 }
@@ -296,7 +343,21 @@ func (r flowReader) sources(value ast.Expr) []cell {
 	case isMessage(firstType(typ)):
 		return []cell{anyMessage}
 	}
+	if literal, ok := value.(*ast.FuncLit); ok {
+		return append(r.operands(value), r.captures(literal)...)
+	}
 	return append(r.operands(value), cellOf(r.Info, value))
+}
+
+// captures returns the sources of the local variables that a literal uses from the functions around it.
+func (r flowReader) captures(literal *ast.FuncLit) (cells []cell) {
+	for node := range ast.Preorder(literal.Body) {
+		name, _ := node.(*ast.Ident)
+		if v, ok := r.Uses[name].(*types.Var); ok && !v.IsField() && v.Kind() != types.PackageVar && v.Pos() < literal.Pos() {
+			cells = append(cells, r.sources(name)...)
+		}
+	}
+	return cells
 }
 
 // operands returns the sources of the expressions within a node.

@@ -1,0 +1,50 @@
+package keep
+
+// A call may put data in a variable whose address it takes as an interface. The flows do not follow that, so its name must say what it does.
+
+import (
+	"go/ast"
+	"go/token"
+	"go/types"
+	"regexp"
+
+	"golang.org/x/tools/go/types/typeutil"
+)
+
+var (
+	replacingCall = regexp.MustCompile(`^(?i:unmarshal|decode|parse|[sf]?scan)`)
+	addingCall    = regexp.MustCompile(`^(fmt\.Fprint\w*|container/heap\.Push|io\.(WriteString|Copy)|encoding/binary\.Write)$`)
+)
+
+// A fill is an argument that a call may write to. If the call neither replaces nor adds, it may also read what was there.
+type fill struct {
+	argument, place ast.Expr
+	replaces, adds  bool
+}
+
+func fillsOf(info *types.Info, call *ast.CallExpr, ownPath string) (fills []fill) {
+	callee, isFunction := typeutil.Callee(info, call).(*types.Func)
+	if !isFunction || callee.Pkg() == nil || callee.Signature().Params().Len() == 0 {
+		return nil
+	}
+	parameters := callee.Signature().Params()
+	for i, argument := range call.Args {
+		f := fill{argument, argument, replacingCall.MatchString(callee.Name()), i == 0 && addingCall.MatchString(callee.FullName())}
+		parameter := parameters.At(min(i, parameters.Len()-1)).Type()
+		if list, ok := parameter.(*types.Slice); ok && f.replaces {
+			parameter = list.Elem()
+		}
+		if !is[*types.Pointer](info.TypeOf(argument)) || !types.IsInterface(parameter) {
+			continue
+		}
+		holds := isContainer(info.TypeOf(argument), ownPath)
+		f.replaces = f.replaces && !holds // a buffer is what a decoder reads
+		if address, ok := argument.(*ast.UnaryExpr); ok && address.Op == token.AND {
+			f.place = address.X
+		} else if !f.replaces && !holds && callee.Pkg().Path() != "container/heap" {
+			continue // it may be a file or a client
+		}
+		fills = append(fills, f)
+	}
+	return fills
+}

@@ -1,0 +1,84 @@
+package keep
+
+import (
+	"go/ast"
+	"go/importer"
+	"go/parser"
+	"go/token"
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/base/must"
+)
+
+var standard = importer.Default()
+
+// editsOfTurn returns the text that is added to a package whose consumer has this turn.
+func editsOfTurn(t *testing.T, turn string) string {
+	const start = `package p
+import ("bytes"; "container/heap"; "encoding/json"; "fmt"; "os"; "sync")
+type Msg struct{ Data []byte }
+func (*Msg) LullMessage() {}
+type order struct{ user string }
+type queue interface{ put(order); take() order }
+type list struct{ orders []order }
+func (l *list) put(o order) { l.orders = append(l.orders, o) }
+func (l *list) take() order { return l.orders[0] }
+type ranked struct{ heap.Interface }
+func work(string)
+func request() (*Msg, error)
+var (
+	waiting queue; ranks ranked; text bytes.Buffer; previous order; later func(); seen sync.Map; names map[string]string
+	_, _ = fmt.Sprint, os.Stderr
+)
+func consume(messages chan *Msg) {
+for m := range messages {
+var o order
+json.Unmarshal(m.Data, &o)
+`
+	p := Package{Path: "p", Positions: token.NewFileSet(), Importer: standard}
+	file := must.Get(parser.ParseFile(p.Positions, "p.go", start+turn+"\n}}", 0))
+	p.Files = []*ast.File{file}
+	edits, err := Edits(p)
+	must.Succeed(t, err)
+	var added strings.Builder
+	for _, e := range edits[file] {
+		if int(e.At-file.FileStart) >= len(start) {
+			added.WriteString(e.Text)
+		}
+	}
+	return added.String()
+}
+
+func TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept(t *testing.T) {
+	for turn, ends := range map[string]bool{
+		"heap.Push(&ranks, o)\nwork(heap.Pop(&ranks).(order).user)":                       true,
+		"work(waiting.take().user)\nwaiting.put(o)":                                       true,
+		"work(text.String())\nfmt.Fprint(&text, o.user)":                                  true,
+		"work(text.String())\njson.NewEncoder(&text).Encode(o)":                           true,
+		"work(previous.user)\njson.Unmarshal(m.Data, &previous)":                          true,
+		"later()\nlater = func() { work(o.user) }":                                        true,
+		"if name, ok := names[o.user]; ok { work(name) }\nnames[o.user] = o.user":         true,
+		"if old, ok := seen.LoadOrStore(0, o); ok { work(old.(order).user) }":             true,
+		"heap.Push(&ranks, o)\nwaiting.put(o)\nfmt.Fprint(&text, o.user)":                 false,
+		"json.Unmarshal(m.Data, &previous)\nwork(previous.user)":                          false,
+		"if err := json.Unmarshal(m.Data, &previous); err == nil { work(previous.user) }": false,
+		"text.Reset()\nfmt.Fprint(&text, o.user)\nwork(text.String())":                    false,
+		"fmt.Fprint(os.Stderr, o.user)\nwork(os.Stderr.Name())":                           false,
+		"if _, ok := names[o.user]; ok { continue }\nnames[o.user] = o.user":              false,
+		"if _, ok := seen.LoadOrStore(o.user, true); ok { continue }":                     false,
+		"if _, ok := seen.Load(o.user); ok { continue }\nseen.Store(o.user, true)":        false,
+	} {
+		if added := editsOfTurn(t, turn); strings.Contains(added, "lullDrop()") != ends {
+			t.Errorf("%q: want ends=%v, got %s", turn, ends, added)
+		}
+	}
+}
+
+// Only the running program knows whether the second is a reply, which is no work of its own.
+func TestASecondMessageInAHeadIsOnlyDoubted(t *testing.T) {
+	added := editsOfTurn(t, "if reply, err := request(); err == nil { work(string(reply.Data)) }")
+	if !strings.Contains(added, "reply.LullMessage().Doubt()") || strings.Contains(added, "Take()") || strings.Contains(added, "lullDrop()") {
+		t.Errorf("it added %s", added)
+	}
+}
