@@ -65,9 +65,9 @@ func (c lullCaller) acquireRequest() *Request {
 	return AcquireRequest()
 }
 
-// lullAnswer leaves an error on any other goroutine to serve, since a timeout may replace it.
+// lullAnswer leaves an error to serve if later code may replace it. On any other goroutine, a timeout may.
 func lullAnswer(code int, text string) {
-	if runtime.LullIsHandler() {
+	if runtime.LullIsHandler() && code >= StatusInternalServerError && runtime.LullAwaitsErrors() && runtime.LullIsLastAnswer() {
 		runtime.LullAnswerHTTP(code, text)
 	} else {
 		runtime.LullComplain(code, text)

@@ -32,7 +32,7 @@ func lullDoubtAny(message interface{})
 
 //go:linkname lullDrop runtime.lullDrop
 func lullDrop()
-` + senderSupport
+` + senderSupport + answerSupport
 
 // A messageEditor edits one file. Where edits of both kinds share a place, the early ones go first and the late ones last.
 type messageEditor struct {
@@ -68,6 +68,7 @@ func (e *editor) withMessages(file *ast.File, others []Edit) []Edit {
 
 func (m *messageEditor) function(head ast.Node, signature *ast.FuncType, body *ast.BlockStmt) {
 	m.sender(head, signature, body)
+	m.answerer(head, body)
 	var arguments []ast.Expr
 	for _, field := range signature.Params.List {
 		for _, name := range field.Names {

@@ -1,0 +1,135 @@
+package keep
+
+// fasthttp sends nothing until its handler returns, so the status that one call sets may be replaced by a later one.
+// These edits tell the runtime where that can happen. A failure is then reported only once it is sent.
+
+import (
+	"fmt"
+	"go/ast"
+	"go/types"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// answerSupport is the part of Support that these edits need.
+const answerSupport = `
+//go:linkname lullEnterAnswerer runtime.lullEnterAnswerer
+func lullEnterAnswerer() (outer, own bool)
+
+//go:linkname lullLeaveAnswerer runtime.lullLeaveAnswerer
+func lullLeaveAnswerer(outer, own bool)
+
+//go:linkname lullMayAnswerLater runtime.lullMayAnswerLater
+func lullMayAnswerLater(may bool)
+`
+
+const fasthttp = "github.com/valyala/fasthttp"
+
+// statusSetter matches the full names of fasthttp's methods that change a status.
+var statusSetter = regexp.MustCompile(`fasthttp\.(RequestCtx|Response|ResponseHeader)\)\.(Error|SetStatusCode|Reset|CopyTo|NotFound|NotModified|(Redirect|SendFile|TimeoutError)\w*)$`)
+
+// answerer edits a function that may set a status after another.
+func (m *messageEditor) answerer(head ast.Node, body *ast.BlockStmt) {
+	isFollowed := map[ast.Stmt]bool{}
+	m.findAnswers(body.List, false, isFollowed)
+	var edits []Edit
+	isNeeded, hasDeferred := false, false
+	eachStatement(body, func(stmt ast.Stmt) {
+		if deferred, ok := stmt.(*ast.DeferStmt); ok {
+			hasDeferred = hasDeferred || m.countAnswers(deferred, true) > 0 && !recovers(deferred)
+		} else if later, answers := isFollowed[stmt]; answers {
+			later = later || hasDeferred
+			edits, isNeeded = append(edits, Edit{At: stmt.Pos(), Text: fmt.Sprintf("lullMayAnswerLater(%t); ", later)}), isNeeded || later
+		}
+	})
+	if isNeeded {
+		m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, "defer lullLeaveAnswerer(lullEnterAnswerer()); ")})
+		m.late = append(m.late, edits...)
+	}
+}
+
+// findAnswers notes for each statement that may set a status whether another may follow it. It reports whether any may come from the start of the list on.
+func (m *messageEditor) findAnswers(list []ast.Stmt, follows bool, isFollowed map[ast.Stmt]bool) bool {
+	for _, stmt := range slices.Backward(list) {
+		if is[*ast.DeferStmt](stmt) {
+			continue
+		}
+		follows = follows && !is[*ast.ReturnStmt](stmt)
+		after := follows
+		ast.Inspect(stmt, func(node ast.Node) bool {
+			if loopBodyOf(node) != nil && m.countAnswers(node, true) > 0 {
+				after, follows = true, true
+			}
+			inner := statementsOf(node)
+			if len(inner) == 0 || is[*ast.CaseClause](inner[0]) || is[*ast.CommClause](inner[0]) {
+				return !is[*ast.FuncLit](node)
+			}
+			follows = m.findAnswers(inner, after, isFollowed) || follows
+			return false
+		})
+		if count := m.countAnswers(stmt, false); count > 0 {
+			isFollowed[stmt], follows = follows || count > 1, true
+		}
+	}
+	return follows
+}
+
+// countAnswers counts the calls that set a status, or that give a request to code which may.
+func (m *messageEditor) countAnswers(stmt ast.Node, withBlocks bool) (count int) {
+	var visit func(ast.Node) bool
+	visit = func(node ast.Node) bool {
+		if call, ok := node.(*ast.CallExpr); ok && m.mayAnswer(call) {
+			count++
+		}
+		return withBlocks || inHead(node, visit)
+	}
+	ast.Inspect(stmt, visit)
+	return count
+}
+
+func (m *messageEditor) mayAnswer(call *ast.CallExpr) bool {
+	if selector, ok := call.Fun.(*ast.SelectorExpr); ok && m.Selections[selector] != nil {
+		if method, ok := m.Uses[selector.Sel].(*types.Func); ok && method.Pkg() != nil && method.Pkg().Path() == fasthttp {
+			return statusSetter.MatchString(method.FullName()) || slices.ContainsFunc(call.Args, m.isServersResponse)
+		}
+		if hasRequestCtx(m.TypeOf(selector.X)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(call.Args, func(e ast.Expr) bool { return hasRequestCtx(m.TypeOf(e)) || m.isServersResponse(e) })
+}
+
+// isServersResponse reports whether an expression is &ctx.Response.
+func (m *messageEditor) isServersResponse(e ast.Expr) bool {
+	address, ok := e.(*ast.UnaryExpr)
+	if !ok {
+		return false
+	}
+	field, ok := address.X.(*ast.SelectorExpr)
+	return ok && field.Sel.Name == "Response" && hasRequestCtx(m.TypeOf(field.X))
+}
+
+// hasRequestCtx reports whether a type is *fasthttp.RequestCtx, or has that in a field. fiber's failures are always reported once they are sent.
+func hasRequestCtx(typ types.Type) bool {
+	if !isKnown(typ) {
+		return false
+	}
+	if pointer, ok := types.Unalias(typ).(*types.Pointer); ok {
+		typ = pointer.Elem()
+	}
+	fields, ok := typ.Underlying().(*types.Struct)
+	for i := 0; ok && i < fields.NumFields(); i++ {
+		if pointer, ok := fields.Field(i).Type().(*types.Pointer); ok && isNamed(pointer.Elem(), fasthttp, "RequestCtx") {
+			return !strings.HasPrefix(typ.String(), "github.com/gofiber/")
+		}
+	}
+	return isNamed(typ, fasthttp, "RequestCtx")
+}
+
+func recovers(deferred *ast.DeferStmt) bool {
+	return slices.ContainsFunc(slices.Collect(ast.Preorder(deferred)), func(node ast.Node) bool {
+		name, ok := node.(*ast.Ident)
+		return ok && name.Name == "recover"
+	})
+}
