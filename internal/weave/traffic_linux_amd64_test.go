@@ -25,14 +25,24 @@ func buildTrafficRig(t *testing.T) trafficRig {
 	const module = "../../testdata/links"
 	dir := t.TempDir()
 	r := trafficRig{filepath.Join(dir, "brokers"), filepath.Join(dir, "alike"), filepath.Join(dir, "woven")}
-	if out, err := exec.Command("go", "build", "-C", module, "-o", dir, "./brokers", "./alike").CombinedOutput(); err != nil {
+	buildPlain(t, module, "./brokers", r.brokers)
+	r.build(t, module)
+	return r
+}
+
+func buildPlain(t *testing.T, module, source, program string) {
+	if out, err := exec.Command("go", "build", "-C", module, "-o", program, source).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+}
+
+// build makes both builds of a module's ./alike.
+func (r trafficRig) build(t *testing.T, module string) {
+	buildPlain(t, module, "./alike", r.plain)
 	var said strings.Builder
 	if err := Build(t.Context(), []string{"-C", module, "-o", r.woven, "./alike"}, Stdio{Err: &said}); err != nil || strings.Contains(said.String(), "warning") {
 		t.Fatal(err, said.String())
 	}
-	return r
 }
 
 // startOthers starts new brokers and a peer without hooks. It returns the folder that has their addresses.
@@ -63,7 +73,11 @@ func (r trafficRig) startOthers(t *testing.T) string {
 // run returns what a build prints. The woven one runs as it would with breakpoints set.
 func (r trafficRig) run(t *testing.T, program, library, tag string) string {
 	var out strings.Builder
-	cmd := exec.CommandContext(t.Context(), program, r.startOthers(t), library, fmt.Sprint(*trafficSeed), tag)
+	dir := t.TempDir()
+	if r.brokers != "" {
+		dir = r.startOthers(t)
+	}
+	cmd := exec.CommandContext(t.Context(), program, dir, library, fmt.Sprint(*trafficSeed), tag)
 	cmd.Stdout, cmd.Stderr = &out, &out
 	input := must.Get(cmd.StdinPipe())
 	if program == r.woven {
@@ -97,7 +111,7 @@ func (r trafficRig) difference(t *testing.T, library, tag string) error {
 
 func TestAProgramSendsStoresAndSeesWhatItWouldWithoutHooks(t *testing.T) {
 	r := buildTrafficRig(t)
-	for _, library := range []string{"nats", "streams", "pull", "franz", "kafkago", "sarama", "fields", "grpc", "h2", "fasthttp", "contexts"} {
+	for _, library := range []string{"nats", "streams", "pull", "franz", "kafkago", "sarama", "raft", "fields", "grpc", "h2", "fasthttp", "contexts"} {
 		for _, tag := range []string{"", "ada"} {
 			t.Run(library+"/tag="+tag, func(t *testing.T) {
 				t.Parallel()
@@ -109,5 +123,14 @@ func TestAProgramSendsStoresAndSeesWhatItWouldWithoutHooks(t *testing.T) {
 				must.Succeed(t, err)
 			})
 		}
+	}
+}
+
+func TestEtcdAnswersAndLogsWhatItWouldWithoutHooks(t *testing.T) {
+	const module = "../../testdata/etcd"
+	r := trafficRig{plain: filepath.Join(t.TempDir(), "plain"), woven: filepath.Join(t.TempDir(), "woven")}
+	r.build(t, module)
+	for _, tag := range []string{"", "ada"} {
+		must.Succeed(t, r.difference(t, "etcd", tag))
 	}
 }
