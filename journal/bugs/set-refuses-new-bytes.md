@@ -6,8 +6,8 @@ Found by a model tester of values, expressions and steps.
 
 **Cause.** The fix of [set-slice-kills-service](set-slice-kills-service.md) counted any copy of `weak.Make` or `AddCleanup` for bytes, and crypto/ed25519 links both.
 
-**Fix.** Those copies count only if the program's own code calls one of the two, or the slice has the 64 bytes of an Ed25519 key.
+**Fix.** A copy counts only if code outside the standard library calls it, or the slice has the 64 bytes of an Ed25519 key.
 
-**Cost.** A weak pointer or a cleanup that only a dependency adds to a new slice is not foreseen.
+**Cost.** None.
 
 **Test.** `TestTheReferencePagesExamples` in e2e/manual.

@@ -6,8 +6,14 @@ Found by a model tester of values, expressions and steps.
 
 **Cause.** New data is outside the heap, and the runtime rejects such pointers.
 
-**Fix.** A new slice is refused if the build has a copy of `AddCleanup` or `weak.Make` for its elements or a part of them, or has `SetFinalizer` and the type `func(*T)`. Refusing whenever those functions are linked was ruled out: the standard library uses them in nearly every program.
+**Fix.** The reader finds every call of `AddCleanup`, `weak.Make` and `SetFinalizer` outside the standard library, and the type that it is for. A new slice of such elements is refused.
+So are bytes that may be an Ed25519 key, to which signing adds a weak pointer: 64 of them, or more if the program calls `Sign` itself.
 
-**Cost.** New slices of those types are refused in such programs. A finalizer that takes an interface, or has results, is not recognised.
+**Tried.** Refusing whenever those functions are linked: [the standard library uses them](set-refuses-new-bytes.md) in nearly every program.
+Going by the program's own calls and by types of the form `func(*T)` missed dependencies, and finalizers that take an interface or have results.
 
-**Test.** `TestASetDoesWhatGoWouldOrIsRefused` in internal/reader/inspect.
+**Cost.** New slices of those types are refused in such programs. If a finalizer's object is an interface's value, or of a generic type, every new slice is. The first new slice searches the build's code once.
+
+**Left.** Only types are followed, so a cast through `unsafe` is not foreseen. Nor is `SetFinalizer` as a function value, or a key that is cut from a longer slice and signs only through an interface.
+
+**Tests.** `TestASetDoesWhatGoWouldOrIsRefused` and `TestANewSliceIsRefusedIfADependencyMayTrackIt` in internal/reader/inspect.

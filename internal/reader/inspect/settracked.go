@@ -7,68 +7,97 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/base/lazy"
-	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/symbols"
 )
 
 // The runtime ends a program that gives a finalizer, a cleanup or a weak pointer to data outside the heap, which is where set puts
-// new data. A build's names show for which types it can do that: AddCleanup and weak.Make have a copy for each, and a finalizer is a func(*T).
+// new data. A build's calls show for which types it can do that: AddCleanup and weak.Make have a copy for each, and SetFinalizer is passed one.
+// The standard library tracks only its own objects, and the Ed25519 keys that it signs with.
+
+const setFinalizer = "runtime.SetFinalizer"
 
 var (
-	trackerFunction = lazy.Regexp(`^(?:runtime\.AddCleanup|weak\.Make)\[go\.shape\.(?:\[\d+\])*(struct \{ [^ ]+|\w+)`)
-	finalizerType   = lazy.Regexp(`^func\(\*(?:\[\d+\])*([^ ,()]+)\)$`)
+	trackerCopy = lazy.Regexp(`^(?:runtime\.AddCleanup|weak\.Make)\[go\.shape\.(?:\[\d+\])*(struct \{ [^ ;]+|[^],]+)`)
+	signer      = lazy.Regexp(`^crypto/ed25519\.(.*\.)?[sS]ign$`)
 )
 
-// MayBeTracked implements values.Space. It takes a type with no pointers.
-func (x *setter) MayBeTracked(typ types.Type) bool {
-	var shapes []string
-	// Every HTTP server has the copies for bytes, since crypto/ed25519 tracks the keys that it signs with.
-	isReached := x.image().Size(typ) == ed25519.PrivateKeySize || x.tables.callsTrackers()
-	for _, fn := range x.tables.table.Funcs() {
-		if match := trackerFunction().FindStringSubmatch(fn.Name); match != nil && isReached {
-			shapes = append(shapes, match[1])
-		}
-	}
-	var finalized []types.Type
-	if x.tables.table.Func("runtime.SetFinalizer") != nil {
-		finalized = typesWithFinalizers(x.image().Program, x.tables.table.TypeNames())
-	}
-	return hasPart(typ, func(part types.Type) bool {
-		return slices.ContainsFunc(finalized, func(other types.Type) bool { return types.Identical(part, other) }) ||
-			slices.ContainsFunc(shapes, func(shape string) bool { return mayHaveShape(part, shape) })
-	})
+// trackers says what the code outside the standard library tracks.
+type trackers struct {
+	shapes []string
+	// finalized has the descriptors of the pointers' types, and zero for one that is known only when the call is made.
+	finalized []uint64
+	signs     bool
 }
 
-// callsTrackers reports whether the program's own code calls AddCleanup, or weak.Make, which may be inlined.
-func (s *tables) callsTrackers() bool {
-	for _, fn := range s.table.Funcs() {
-		if fn.Entry == 0 || !s.libraries.OwnsPackage(fn.Package()) {
+func (s *tables) findTrackers() (found trackers) {
+	isTracker := func(fn *symbols.Func) bool {
+		return fn.Name == setFinalizer || strings.HasPrefix(fn.Name, "weak.") || trackerCopy().MatchString(fn.Name) || signer().MatchString(fn.Name)
+	}
+	for caller, call := range s.places.Machine.CallsOf(isTracker) {
+		if !caller.Wrapper && s.libraries.IsStandard(caller.File()) {
 			continue
 		}
-		for _, call := range s.places.Machine.Outline(fn).Calls {
-			if callee := s.places.Machine.Callee(call); callee != nil && (callee.Package() == "weak" || strings.HasPrefix(callee.Name, "runtime.AddCleanup[")) {
-				return true
+		names := []string{s.places.Machine.Callee(call).Name}
+		if names[0] == setFinalizer {
+			found.finalized = append(found.finalized, s.places.Machine.Code(caller).FixedFirstArgument(call.PC))
+		}
+		found.signs = found.signs || !caller.Wrapper && signer().MatchString(names[0])
+		for _, inlined := range s.table.CallsAt(call.PC) {
+			names = append(names, inlined.Func.Name)
+		}
+		for _, name := range names {
+			if match := trackerCopy().FindStringSubmatch(name); match != nil {
+				found.shapes = append(found.shapes, match[1])
 			}
 		}
 	}
-	return false
+	return found
 }
 
-func typesWithFinalizers(program *expr.Program, names []string) (list []types.Type) {
-	for _, name := range names {
-		if match := finalizerType().FindStringSubmatch(name); match != nil {
-			list = append(list, program.Lookup(match[1]))
-		}
+// MayBeTracked implements values.Space. It takes a type with no pointers.
+func (x *setter) MayBeTracked(typ types.Type) bool {
+	found := x.tables.trackers()
+	// Every program with TLS can sign. Only one that does so by itself is likely to cut a key from a longer slice.
+	size := x.image().Size(typ)
+	mayHaveKey := size == ed25519.PrivateKeySize && len(x.tables.table.UnitsOf("crypto/ed25519")) > 0 || size >= ed25519.PrivateKeySize && found.signs
+	return hasPart(typ, func(part types.Type) bool {
+		return mayHaveKey && mayHaveShape(part, "uint8") ||
+			slices.ContainsFunc(found.shapes, func(shape string) bool { return mayHaveShape(part, shape) }) ||
+			slices.ContainsFunc(found.finalized, func(descriptor uint64) bool { return x.mayPointTo(descriptor, part) })
+	})
+}
+
+// mayPointTo reports whether a pointer, whose type has a descriptor, may lead to a value of some type or to an array of those.
+func (x *setter) mayPointTo(descriptor uint64, typ types.Type) bool {
+	if descriptor == 0 {
+		return true
 	}
-	return list
+	described, err := x.image().TypeAt(x.mem.ToProcess(descriptor))
+	if err != nil {
+		return true
+	}
+	pointer, isPointer := described.Underlying().(*types.Pointer)
+	if !isPointer {
+		return false
+	}
+	element := pointer.Elem().Underlying()
+	for array, ok := element.(*types.Array); ok; array, ok = element.(*types.Array) {
+		element = array.Elem().Underlying()
+	}
+	return types.Identical(element, typ.Underlying())
 }
 
-// mayHaveShape takes the name of a basic type, or that of a struct up to the name of its first field.
+// mayHaveShape takes the name of a basic type or of an array's elements, or that of a struct up to the name of its first field.
 func mayHaveShape(typ types.Type, shape string) bool {
+	if shape == types.TypeString(typ, nil) {
+		return true
+	}
 	switch typ := typ.Underlying().(type) {
 	case *types.Basic:
 		return shape == types.Typ[typ.Kind()].Name()
 	case *types.Struct:
-		return typ.NumFields() > 0 && strings.HasPrefix(shape, "struct") && strings.HasSuffix(shape, typ.Field(0).Name())
+		const hashedLength = 64 // the compiler puts a hash in the place of a long name
+		return len(shape) == hashedLength || typ.NumFields() > 0 && strings.HasPrefix(shape, "struct") && strings.HasSuffix(shape, typ.Field(0).Name())
 	}
 	return false
 }
