@@ -40,7 +40,7 @@ func (c *checker) call(e *ast.CallExpr) (ast.Expr, error) {
 		n, err = c.functionCall(e)
 	case *ast.SelectorExpr:
 		if paths, _ := c.packagesNamed(fun.X); len(paths) > 0 {
-			n, err = c.packageCall(e, paths, fun.Sel.Name)
+			n, err = c.packageCall(e, fun, paths)
 		} else {
 			n, err = c.methodCall(e, fun)
 		}
@@ -323,7 +323,8 @@ func (c *checker) valueCall(fn *node, given supply) (*node, error) {
 }
 
 // packageCall checks a call of package.Name, of which there may be a model.
-func (c *checker) packageCall(e *ast.CallExpr, paths []string, name string) (*node, error) {
+func (c *checker) packageCall(e *ast.CallExpr, fun *ast.SelectorExpr, paths []string) (*node, error) {
+	name := fun.Sel.Name
 	if paths[0] == "unsafe" && name == "Sizeof" && len(e.Args) == 1 {
 		x, err := c.operand(e.Args[0], nil)
 		if err != nil {
@@ -337,6 +338,14 @@ func (c *checker) packageCall(e *ast.CallExpr, paths []string, name string) (*no
 	i := slices.IndexFunc(paths, func(path string) bool { return library[path+"."+name].params != nil })
 	if i < 0 {
 		return c.functionCall(e)
+	}
+	for _, path := range paths {
+		if !c.Program.build.IsOwn(path) || path == paths[i] {
+			continue
+		}
+		if own, err := c.member(path, name, ""); err != nil || own.exists() {
+			return nil, c.ambiguous(fun, []string{path, paths[i]}, path)
+		}
 	}
 	whole := paths[i] + "." + name
 	modelled := library[whole]

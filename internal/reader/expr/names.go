@@ -323,10 +323,13 @@ func (c *checker) qualified(e *ast.SelectorExpr, instance string) (found meaning
 		}
 	}
 	if len(having) > 1 {
-		return meaning{}, true, fmt.Errorf("%s is ambiguous, since %s may be %s: write %q.%s",
-			c.text(e), c.text(e.X), strings.Join(having, " or "), likeliest[0], e.Sel.Name)
+		return meaning{}, true, c.ambiguous(e, having, likeliest[0])
 	}
 	return found, true, err
+}
+
+func (c *checker) ambiguous(e *ast.SelectorExpr, paths []string, likeliest string) error {
+	return fmt.Errorf("%s is ambiguous, since %s may be %s: write %q.%s", c.text(e), c.text(e.X), strings.Join(paths, " or "), likeliest, e.Sel.Name)
 }
 
 // mayImport applies Go's rule for internal packages. The path of main is not known.

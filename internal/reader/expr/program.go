@@ -21,6 +21,8 @@ type Build interface {
 	Packages() map[string]string
 	// PackageName is quicker for one, but returns "" unless the build states it.
 	PackageName(path string) string
+	// IsOwn reports whether a package is the program's, and no library.
+	IsOwn(path string) bool
 	// Source returns what a package's files declare at their top level.
 	Source(path string) []File
 	Global(name string) (typ godwarf.Type, addr uint64)

@@ -81,6 +81,24 @@ func (s *scope) hideDoubted(top stack.Frame) {
 	s.findUnsettled(top.At, d)
 }
 
+// hideDoubtedAtBreakpoints serves a scope with no frame. The engineer has seen those goroutines at their lines, and expects the stores of the lines before.
+func (s *scope) hideDoubtedAtBreakpoints() {
+	im := s.image()
+	for _, thread := range s.process.target.Parked() {
+		st := s.process.newStill(s.tables)
+		st.at = st.stacks.AtHit(thread)
+		err := st.read(1, func() error {
+			if st.frames[0].Regs != nil {
+				s.hideDoubted(st.frames[0])
+			}
+			return nil
+		})
+		if err != nil {
+			im.Unsettle(0, userAddresses)
+		}
+	}
+}
+
 // spansOf returns, for the stub, the memory that a search finds.
 func (s *scope) spansOf(top stack.Frame, find func(pc uint64, d doubter)) (spans []cond.Span) {
 	cfa := cond.Frame(int64(top.CFA - stack.ImaginedSP))

@@ -150,7 +150,11 @@ func (p *Process) inScope(place api.Place, f func(*scope) error) error {
 	}
 	if place.G == 0 && place.Goroutine == 0 {
 		mem := p.newMemory()
-		return guard(mem, func() error { return f(&scope{process: p, tables: s, mem: mem}) })
+		return guard(mem, func() error {
+			globals := &scope{process: p, tables: s, mem: mem}
+			globals.hideDoubtedAtBreakpoints()
+			return f(globals)
+		})
 	}
 	if place.Depth < 0 || place.Depth >= MaxFrames {
 		return errNoFrame

@@ -35,6 +35,8 @@ func (x *index) PackageName(importPath string) string {
 	return x.listedPackages()[importPath]
 }
 
+func (x *index) IsOwn(importPath string) bool { return x.libraries.OwnsPackage(importPath) }
+
 // Packages are those that lull build listed, or else those whose names the build has from their code or their types.
 func (x *index) Packages() map[string]string {
 	if listed := x.listedPackages(); listed != nil {
