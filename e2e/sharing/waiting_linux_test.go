@@ -89,6 +89,7 @@ func TestCountedPassesThatWaitForAReaderOutliveTheirDisk(t *testing.T) {
 	const passes = 5
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", `word+"." == "kept."`, "--hit-count", "2")
+	waits := c.WatchWaits("counter-" + c.Hosts[0].Name)
 	c.Coordinator.Crash()
 	for range passes {
 		<-c.send(0, "kept", "")
@@ -106,5 +107,7 @@ func TestCountedPassesThatWaitForAReaderOutliveTheirDisk(t *testing.T) {
 	undecided := rig.Ask[struct{ Undecided []api.Hit }](c.Admin, "hits").Undecided
 	if counted := c.breakpoints()[0].Passes; len(undecided)+counted != passes || slices.ContainsFunc(undecided, func(pass api.Hit) bool { return pass.Passes > 0 }) {
 		t.Errorf("%d passes are counted, and the undecided ones are %+v", counted, undecided)
+	} else if copies := int(waits().OwnCopies); counted > copies {
+		t.Errorf("%d passes are counted, though only %d had copied themselves", counted, copies)
 	}
 }
