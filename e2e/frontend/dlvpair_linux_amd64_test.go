@@ -68,3 +68,16 @@ func TestAChangeOfABusyTracepointShowsNoPassTwice(t *testing.T) {
 		shown[value.Value] = true
 	}
 }
+
+func TestADelvesHaltLeavesTheOthersStopAlone(t *testing.T) {
+	s := startShop(t)
+	elsewhere := s.user
+	elsewhere.dir = t.TempDir()
+	pricing, checkout := s.connectDelve("pricing"), elsewhere.connectDelve("checkout")
+	rig.Must(pricing.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
+	s.order(6)
+	pricing.continueOnce()
+	if at := rig.Must(checkout.Halt()); at.SelectedGoroutine != nil {
+		t.Errorf("it has taken that stop for its own, at %+v", at.SelectedGoroutine)
+	}
+}

@@ -195,10 +195,12 @@ func (c cluster) expectRepayment() {
 	c.Helper()
 	const repaid = 10 // seconds
 	first, began := c.status().Clock, time.Now()
-	c.await("some lag to be repaid", func() bool {
-		now := c.status().Clock
-		return now.CatchingUp && now.LagSeconds < first.LagSeconds-repaid
-	})
+	for _, part := range []float64{repaid / 2, repaid} { // at 4%, the whole takes longer than one wait may
+		c.await("some lag to be repaid", func() bool {
+			now := c.status().Clock
+			return now.CatchingUp && now.LagSeconds < first.LagSeconds-part
+		})
+	}
 	c.Logf("%d s of %.0f s of lag were repaid in %.1f s", repaid, first.LagSeconds, time.Since(began).Seconds())
 }
 

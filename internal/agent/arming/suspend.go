@@ -19,7 +19,7 @@ var suspendedNote = fmt.Sprintf("suspended: its condition needs a reader, which 
 	"give its condition a first term that the process can test, or set it again with --mine", testsPerSecond, pausesPerSecond)
 
 const burstNote = "suspended: a process passes its line over 50,000 times a second, and only holding the fleet would hide that delay; " +
-	"set it outside the loop, or with the role debug"
+	"set it outside the loop, or with the role debug (and --allow-holds, in lull mcp)"
 
 // suspensions follows the breakpoints whose passes cost too much, as when their conditions need a reader. No pass goes untested in silence:
 // its owner is told why, and a breakpoint that is passed too often is disarmed.

@@ -27,13 +27,18 @@ func dialerFor(service proc.ID, spec Spec) (net.Dialer, error) {
 		_ = vouchFor(service, spec.Memo+".root") // without it, the next agent only grants less
 		return net.Dialer{}, nil
 	}
-	trial, err := socketOf(service, user, unix.AF_INET, unix.SOCK_STREAM)
+	// A service may listen, and then give up its network. The file is closed once the dialer is garbage.
+	network, err := proc.OpenNetwork(service.Pid)
+	if err != nil {
+		return net.Dialer{}, err
+	}
+	trial, err := socketOf(network, user, unix.AF_INET, unix.SOCK_STREAM)
 	if err != nil {
 		return net.Dialer{}, fmt.Errorf("cannot answer probes: the agent cannot connect as the service's user, in its network namespace: %w", err)
 	}
 	replaceSocket := func(_, _ string, conn syscall.RawConn) error {
 		var failure error
-		err := conn.Control(func(fd uintptr) { failure = replaceWithSocketOf(service, user, int(fd)) })
+		err := conn.Control(func(fd uintptr) { failure = replaceWithSocketOf(network, user, int(fd)) })
 		return errors.Join(err, failure)
 	}
 	names := &net.Resolver{PreferGo: true, Dial: (&net.Dialer{Control: replaceSocket}).DialContext}
@@ -41,13 +46,13 @@ func dialerFor(service proc.ID, spec Spec) (net.Dialer, error) {
 }
 
 // replaceWithSocketOf puts a service's socket in the place of one that has not connected yet.
-func replaceWithSocketOf(service proc.ID, user *proc.User, fd int) error {
+func replaceWithSocketOf(network *os.File, user *proc.User, fd int) error {
 	domain, errDomain := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	kind, errKind := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
 	if err := errors.Join(errDomain, errKind); err != nil {
 		return err
 	}
-	socket, err := socketOf(service, user, domain, kind)
+	socket, err := socketOf(network, user, domain, kind)
 	if err != nil {
 		return err
 	}
@@ -56,10 +61,10 @@ func replaceWithSocketOf(service proc.ID, user *proc.User, fd int) error {
 }
 
 // socketOf makes a socket that belongs to a user, in a service's network namespace.
-func socketOf(service proc.ID, user *proc.User, domain, kind int) (socket int, err error) {
+func socketOf(network *os.File, user *proc.User, domain, kind int) (socket int, err error) {
 	runtime.LockOSThread() // the ids below are the thread's
 	defer runtime.UnlockOSThread()
-	err = proc.EnterNetwork(service.Pid, func() error {
+	err = proc.InNetwork(network, func() error {
 		const unchanged = -1
 		// Each of these calls returns the id from before it, and never an error.
 		ownGroup, _ := unix.SetfsgidRetGid(int(user.Groups[0]))

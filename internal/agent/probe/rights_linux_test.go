@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/proc"
 )
@@ -50,4 +52,23 @@ func TestATargetIsDialledWithTheRightsOfItsService(t *testing.T) {
 	if owner := must.Get(ownerFor(0, syscall.CLONE_NEWNET)); owner != "0:0" {
 		t.Errorf("root's probe connects as %s", owner)
 	}
+}
+
+func TestAServiceThatGivesUpItsNetworkIsStillProbed(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("this needs root")
+	}
+	target := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer target.Close()
+	service := exec.Command("sh", "-c", "read go; exec unshare --net sh -c 'echo; read end'")
+	service.Dir, service.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1001, Gid: 1001}, AmbientCaps: []uintptr{unix.CAP_SYS_ADMIN}}
+	in, out := must.Get(service.StdinPipe()), must.Get(service.StdoutPipe())
+	must.Succeed(t, service.Start())
+	defer func() { _, _ = in.Close(), service.Wait() }()
+	dialer := must.Get(dialerFor(must.Get(proc.Identify(service.Process.Pid)), Spec{Memo: t.TempDir() + "/memo"}))
+	must.Get(fmt.Fprintln(in))
+	must.Get(out.Read(make([]byte, 1)))
+	conn, err := dialer.Dial("tcp", target.Addr().String())
+	must.Succeed(t, err)
+	_ = conn.Close()
 }

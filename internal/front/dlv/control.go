@@ -230,9 +230,12 @@ func (s *session) step(ctx context.Context, kind api.StepKind) (_ state, err err
 	return s.state(), err
 }
 
-// halt pauses the fleet, unless the session takes snapshots. It has then only ended the wait.
+// halt pauses the fleet, unless the session takes snapshots or another client has a stop. It has then only ended the wait.
 func (s *session) halt(ctx context.Context) (state, error) {
 	if s.Snapshot {
+		return s.state(), nil
+	}
+	if fleet, err := s.fleet.State(ctx); err == nil && s.isAtOtherGroup(fleet) {
 		return s.state(), nil
 	}
 	s.Log.Findings(client.PauseWarnings(ctx, s.rpc))

@@ -48,6 +48,18 @@ func (f *follower) take(page api.HitList) {
 	}
 }
 
+// explainNoHit tells a breakpoint's problems, so that one which is not armed is not taken for one that was never reached.
+func (u use) explainNoHit(id, seconds int) error {
+	list, err := api.GetBreakpoints.Call(u.ctx, u.fleet, api.None{})
+	u.out.Linef("No new hit in %d s. Send a request that reaches it, or see whether list_breakpoints still has it.", seconds)
+	for _, b := range list.Breakpoints {
+		if b.ID == id && len(render.Problems(b)) > 0 {
+			u.out.Breakpoint(b)
+		}
+	}
+	return err
+}
+
 func (a *agent) waitForHit(u use, in waitInput) error {
 	if in.Seconds < 0 || in.Seconds > longestWait {
 		return fmt.Errorf("seconds is from 1 to %d", longestWait)
@@ -83,8 +95,7 @@ func (a *agent) waitForHit(u use, in waitInput) error {
 		f.take(page)
 	}
 	if len(f.unlisted) == 0 {
-		u.out.Linef("No new hit in %d s. Send a request that reaches it, or see whether list_breakpoints still has it.", seconds)
-		return nil
+		return u.explainNoHit(in.Breakpoint, seconds)
 	}
 	hits := f.unlisted[:countFitting(f.unlisted)]
 	f.unlisted = f.unlisted[len(hits):]

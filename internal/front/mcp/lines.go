@@ -23,15 +23,17 @@ func newTransport(in io.Reader, out io.WriteCloser) *sdk.IOTransport {
 		lines := bufio.NewScanner(in)
 		lines.Buffer(nil, sdk.DefaultMaxLineLength)
 		var err error
+		mayBatch := false
 		for err == nil && lines.Scan() {
 			const refusal = `{"jsonrpc":"2.0","id":null,"error":{"code":%d,"message":%q}}` + "\n"
 			switch line := bytes.TrimSpace(lines.Bytes()); {
 			case len(line) == 0:
 			case !json.Valid(line):
 				_, err = fmt.Fprintf(replies, refusal, jsonrpc.CodeParseError, "that line is not JSON")
-			case isMalformed(line) && !isBatch(line):
+			case isMalformed(line) && (!mayBatch || !isBatch(line)):
 				_, err = fmt.Fprintf(replies, refusal, jsonrpc.CodeInvalidRequest, "that line is not a JSON-RPC message")
 			default:
+				mayBatch = mayBatch || asksForBatches(line)
 				_, err = fmt.Fprintf(passOn, "%s\n", line)
 			}
 		}
@@ -43,6 +45,15 @@ func newTransport(in io.Reader, out io.WriteCloser) *sdk.IOTransport {
 func isMalformed(message json.RawMessage) bool {
 	_, err := jsonrpc.DecodeMessage(message)
 	return err != nil
+}
+
+// asksForBatches reports whether a message chooses one of the protocol's versions that have them.
+func asksForBatches(line []byte) bool {
+	var call struct {
+		Method string
+		Params struct{ ProtocolVersion string }
+	}
+	return json.Unmarshal(line, &call) == nil && call.Method == "initialize" && slices.Contains([]string{"2024-11-05", "2025-03-26"}, call.Params.ProtocolVersion)
 }
 
 func isBatch(line []byte) bool {
