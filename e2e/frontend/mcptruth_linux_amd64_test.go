@@ -87,7 +87,7 @@ func TestACodingAgentThatIsTerminatedInAWaitEnds(t *testing.T) {
 func TestACodingAgentIsToldWhyItHasNoHit(t *testing.T) {
 	s := startShop(t)
 	agent := s.startCodingAgent()
-	agent.use("set_breakpoint", object{"group": "pricing", "location": fmt.Sprint("main.go:", quoteLine)})
+	agent.use("set_breakpoint", object{"group": "pricing", "location": fmt.Sprint(shopSource, ":", quoteLine)}, "Breakpoint 1")
 	s.background("stripped.log", "run", "--group", "pricing", "--", rig.Program("go", shopFolder, "-ldflags=-s -w"), "unused", s.dir)
 	rig.Until(t, "a member cannot be armed", func() bool { return len(rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints[0].Unarmed) > 0 })
 	agent.use("wait_for_hit", object{"breakpoint": 1, "seconds": 1}, "No new hit", "not armed in")
