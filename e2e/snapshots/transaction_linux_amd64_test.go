@@ -47,7 +47,18 @@ func (a atlas) isTransactionSpared(rows, relays int) bool {
 	a.Network.Set("h1", fleettest.Conditions{Delay: 4 * time.Millisecond}) // so each reply is held for its caller's copy
 	a.transact(fmt.Sprintf("rows=%d&relays=%d", rows, relays))
 	awaitHit(a.Admin, b.ID, rows-1)
-	return slices.ContainsFunc(awaitHits(a.Admin, b.ID), func(h api.Hit) bool { return strings.Contains(fmt.Sprint(h), "already delayed its request") })
+	hits := awaitHits(a.Admin, b.ID)
+	if slices.ContainsFunc(hits, func(h api.Hit) bool { return strings.Contains(fmt.Sprint(h), "already delayed its request") }) {
+		return true
+	}
+	held := slices.DeleteFunc(hits, func(h api.Hit) bool {
+		stack, _ := fleettest.Ask[api.Stack](a.T.Context(), a.Client, "stack", "--hit", h.ID) // an unread hit has none
+		return !slices.ContainsFunc(stack.Frames, func(f api.Frame) bool { return f.Group == "front" && f.Function != "" })
+	})
+	if len(held) > 20 {
+		a.T.Fatalf("%d calls were held until their caller was copied, and none was spared", len(held))
+	}
+	return false
 }
 
 func TestATransactionOfManyCallsIsDelayedOnlySoLongInAll(t *testing.T) {

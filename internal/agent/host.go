@@ -11,6 +11,7 @@ import (
 	"lull.example/lull/internal/agent/binaries"
 	"lull.example/lull/internal/agent/counts"
 	"lull.example/lull/internal/agent/governor"
+	"lull.example/lull/internal/agent/hotline"
 	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/orders"
@@ -57,7 +58,7 @@ type host struct {
 	counts    *counts.Table
 	losses    *losses.Table
 	arming    *arming.Armer
-	trapBrake trapBrake
+	trapBrake hotline.Brake
 	binaries  *binaries.Keeper
 	outbox    *outbox.Outbox
 	governor  *governor.Governor

@@ -55,7 +55,7 @@ func (a *hitService) scanRings() (conditional bool) {
 		}
 		if m.Traps != nil {
 			a.countOverflow(m)
-			m.Bursts.Look(a.ctx, hotMember{a, m}, &a.trapBrake.budget)
+			m.Bursts.Look(a.ctx, hotMember{a, m}, &a.trapBrake.Budget)
 		}
 		conditional = a.countFaults(m, exited) || conditional
 		if exited && m.Ring.IsSettled() {
