@@ -30,7 +30,12 @@ func TestABackupHasASoundCopyOfADamagedSnapshot(t *testing.T) {
 	t.Parallel()
 	c := threeOn(t, 1)
 	c.takeSnapshot("saved")
-	path := rig.Must(filepath.Glob(filepath.Join(home.Home(c.leader().Home).Snapshots(), "*")))[0]
+	var copies []string
+	rig.Until(t, "the leader has its copy", func() bool {
+		copies = rig.Must(filepath.Glob(filepath.Join(home.Home(c.leader().Home).Snapshots(), "*")))
+		return len(copies) > 0
+	})
+	path := copies[0]
 	sound, info := rig.Must(os.ReadFile(path)), rig.Must(os.Stat(path))
 	file := rig.Must(os.OpenFile(path, os.O_WRONLY, 0))
 	defer file.Close()

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	tooDelayed = "breakpoints had already delayed its request for as long as is safe"
+	tooDelayed = "breakpoints had already delayed its request, or a like one of its caller, for as long as is safe"
 	// delayedRest spares the rest of such a request even the short waits for a refusal.
 	delayedRest = 10 * time.Millisecond
 	// replyHold is when the hooks let a capture's held reply go by themselves.
