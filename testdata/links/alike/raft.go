@@ -43,7 +43,7 @@ func (l batchingLedger) ApplyBatch(entries []*raft.Log) (results []any) {
 }
 
 func describeEntry(e *raft.Log) string {
-	return fmt.Sprintln(e.Index, e.Type, len(e.Data), crc32.ChecksumIEEE(e.Data), e.Extensions)
+	return fmt.Sprintf("%d %v %d %x %x\n", e.Index, e.Type, len(e.Data), crc32.ChecksumIEEE(e.Data), e.Extensions)
 }
 
 type raftMember struct {
