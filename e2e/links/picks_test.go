@@ -6,6 +6,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"go/constant"
+	"go/token"
+	"go/types"
 	"net/http"
 	"regexp"
 	"slices"
@@ -67,15 +70,25 @@ func (f *fleet) expect(spec api.BreakpointSpec, condition string) (check func(co
 		if len(right) != count || len(wrong) > 0 {
 			f.t.Errorf("%v picked %d requests, want %d, and %d others:\n%+v\n%+v", spec.Picks(), len(right), count, len(wrong), right, wrong)
 		}
+		logged := map[int]bool{}
 		for _, pass := range right {
 			if pass.Kind == api.HitUndecided {
 				f.t.Errorf("%v has an undecided pass: %+v", spec.Picks(), pass)
 			}
-			if _, err := strconv.Atoi(pass.Message); err != nil && !busyAgent.MatchString(pass.Note) {
+			id, err := strconv.Atoi(pass.Message)
+			if err != nil && !busyAgent.MatchString(pass.Note) {
 				f.t.Errorf("%v has a pass that was not read: %+v", spec.Picks(), pass)
 			}
+			if err == nil && (logged[id] || !meets(id, condition)) {
+				f.t.Errorf("%v has logged request %d twice, or though %s is false", spec.Picks(), id, condition)
+			}
+			logged[id] = true
 		}
 	}
+}
+
+func meets(id int, condition string) bool {
+	return constant.BoolVal(rig.Must(types.Eval(token.NewFileSet(), nil, token.NoPos, strings.ReplaceAll(condition, "id", strconv.Itoa(id)))).Value)
 }
 
 // Each kind of server tests what a request has as it enters, and not what a service adds on the way.

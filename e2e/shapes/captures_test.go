@@ -130,8 +130,13 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 	capture := func(flags ...string) (c failedCall) {
 		b := rig.Ask[api.Breakpoint](f.Admin, "break", append([]string{"till", line, "--capture"}, flags...)...)
 		defer f.Admin.Do("clear", "--all")
+		const mostTries = 20
 		var late error
+		first := sent
 		rig.Until(t, "the daemons are in time for a capture", func() bool {
+			if sent-first == mostTries {
+				t.Fatalf("%d captures in a row were cut: %v", mostTries, late)
+			}
 			ownCopies := waitsOfTill().OwnCopies
 			failCall(t, address)
 			sent++
@@ -148,7 +153,7 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 			return false
 		})
 		if late != nil {
-			t.Log("a daemon was late:", late)
+			t.Logf("a daemon was late for %d captures: %v", sent-first-1, late)
 		}
 		if c.Breakpoint != b.ID || c.Note != "" || c.door < 0 || c.proxy < 0 || !c.stack.Running || c.stack.Live {
 			t.Fatalf("the capture is %+v, with the stack\n%s", c.Hit, f.Admin.Do("stack", "--hit", c.ID))
