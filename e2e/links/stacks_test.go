@@ -64,7 +64,7 @@ func TestLinks(t *testing.T) {
 		{"picks", checkPicks}, {"doors", checkDoors}, {"stops-at-doors", checkStopsAtDoors}, {"crowded", checkCrowdedPicks}, {"picks-under-load", checkPicksUnderLoad},
 		{"errors", checkErrors}, {"handlers", checkHandlers}, {"error-order", checkErrorOrder}, {"calls", checkCalls}, {"changes", checkChanges},
 		{"detours", checkDetours}, {"unsent", checkUnsent}, {"relayed", checkRelayed}, {"message-picks", checkMessagePicks},
-		{"copied-headers", checkCopiedHeaders}, {"waiting-trace", checkWaitingTrace}, {"late-consumer", checkStepToLateConsumer},
+		{"copied-headers", checkCopiedHeaders}, {"waiting-trace", checkWaitingTrace}, {"late-consumer", checkStepToLateConsumer}, {"requester", checkStepToRequester},
 		{"load", checkUnderLoad}, // last, since it kills services
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -221,7 +221,11 @@ func (p *Process) Hit(hit trap.Hit, options Options) (*image.Image, error) {
 	if err != nil {
 		return nil, err
 	}
-	if hit.Marks&(trap.Doubted|trap.Own) == trap.Doubted && (m.Unproven == nil || !m.Unproven.Disputed) { // the other request may have ended since
+	switch {
+	case m.Unproven != nil && m.Unproven.Disputed: // otherwise the other request may have ended since
+	case hit.Marks&trap.InOthersJob == trap.InOthersJob:
+		m.Chain.Unproven, m.Chain.Disputed, m.Unproven, m.Proofs = true, true, nil, nil
+	case hit.Marks&(trap.Doubted|trap.Own) == trap.Doubted:
 		return nil, errors.New("it was copied too late to tell whether its handler was doing another request's job")
 	}
 	m.CutShort = options.Size > image.DefaultSize

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"unsafe"
 
 	"lull.example/lull/internal/inject/trap/cond"
@@ -20,7 +21,7 @@ type filter struct {
 	marks       Marks
 	runsHandler *cond.Expr
 	isWanted    func(request *cond.Expr) *cond.Expr
-	// isAnothers tests the data word of a context.
+	// isAnothers tests the data word of a context. A pass in such a job has marks, and is Doubted.
 	isAnothers func(context *cond.Expr) *cond.Expr
 	// verdicts are forms of the value of a pass that is a hit. The later ones are smaller, and prove less.
 	verdicts []*cond.Expr
@@ -35,7 +36,15 @@ func (b Breakpoint) filter(exe io.ReaderAt) (f filter, _ error) {
 		f.isG = cond.Equal(cond.Reg(cond.G), cond.Const(b.G))
 	}
 	if b.Owner == 0 && b.Trace.IsZero() && b.Pick == 0 {
-		return filter{isG: f.isG, verdicts: []*cond.Expr{marked(marks)}}, nil
+		f.marks, f.verdicts = marks|InOthersJob, []*cond.Expr{marked(marks)}
+		if b.Mode == Record || !slices.ContainsFunc(b.Places, func(place Place) bool { return place.JobContext != nil }) {
+			return f, nil
+		}
+		if _, woven, err := locateRecords(exe); err == nil { // a plain build has no requests
+			f.isAnothers = func(context *cond.Expr) *cond.Expr { return cond.And(runsHandler(woven), isAnothers(woven, context)) }
+			f.verdicts = append(f.verdicts, marked(marks)) // for a condition that leaves no room to test the job
+		}
+		return f, nil
 	}
 	program, woven, err := locateRecords(exe)
 	if err != nil {
@@ -79,7 +88,7 @@ func (p *Process) compile(f filter, place Place, bias uint64) (code []byte, err 
 		contexts = []*cond.Expr{place.Context, nil}
 	}
 	for i, verdict := range f.verdicts {
-		if i == 0 && f.isOwn != nil && place.JobContext != nil {
+		if i == 0 && f.isAnothers != nil && place.JobContext != nil {
 			verdict = cond.If(cond.Try(f.isAnothers(place.JobContext), cond.Const(0)), marked(f.marks|Doubted), verdict)
 		}
 		for _, context := range contexts {

@@ -117,6 +117,9 @@ const (
 	Unsure
 )
 
+// InOthersJob is for a breakpoint on every request. It says that a handler has another request's JobContext.
+const InOthersJob = InHandler | Doubted
+
 // The stub knows a breakpoint by one word. A low ID leaves room in it for the edition.
 const (
 	Editions  = 16

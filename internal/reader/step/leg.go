@@ -30,6 +30,8 @@ type Leg struct {
 
 	// message, if it is not zero, is the request that stands for the message which the goroutine had as the step began.
 	message uint64
+	// requester is the call that waits for an answer to that message. It is zero until a loop's turn on the message has ended.
+	requester token.Link
 
 	// answering is the request whose handler the goroutine ran as the step began, if any. What proves that may be gone as it returns.
 	answering answering
@@ -92,6 +94,9 @@ func (p *Process) fromHit(hit trap.Hit, kind api.StepKind) (*Leg, hostapi.Progre
 	}
 	if chain, err := l.Request(g, false); err == nil && chain.Request.IsMessage() && chain.Request.Handler == l.goroutine {
 		l.message = chain.Inbound
+		if via := chain.Token.Via; chain.Origin == token.Remote && via != token.ViaQueue && via != token.ViaProposal {
+			l.watchTurn(chain.Token.Caller)
+		}
 	}
 	l.planWaiter(l.waiters(g)...)
 	l.scope, l.answering = l.scopeOf(g, g.Top, kind == api.StepOut), l.answeringOf(g)
@@ -145,7 +150,11 @@ func (l *Leg) take(g *Goroutine) (progress hostapi.Progress, err error) {
 	case over:
 		return l.endWithRequest(), nil
 	}
-	return l.fire(g, false)
+	progress, err = l.fire(g, false)
+	if progress == hostapi.Arrived && !l.requester.IsZero() {
+		l.plan.Link, l.serving, progress = l.requester, 0, hostapi.Leaving
+	}
+	return progress, err
 }
 
 // describe says where a goroutine is shown, if the leg ends there.

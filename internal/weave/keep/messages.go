@@ -21,6 +21,9 @@ func lullWork() lullUnsafe.Pointer
 //go:linkname lullResume runtime.lullResume
 func lullResume(before lullUnsafe.Pointer)
 
+//go:linkname lullEndTurn runtime.lullEndTurn
+func lullEndTurn(before lullUnsafe.Pointer)
+
 //go:linkname lullTook runtime.lullTook
 func lullTook()
 
@@ -242,17 +245,17 @@ func (m *messageEditor) scope(variables []ast.Expr, head ast.Node, start token.P
 	m.noteTaken(take, variables...)
 	m.scopes++
 	before := fmt.Sprint(abi.LullWorkPrefix, m.scopes)
-	resume, code := "lullResume("+before+")", fmt.Sprintf("; %[1]s := lullWork(); _ = %[1]s; %[2]s; ", before, take)
+	end, code := "lullEndTurn("+before+")", fmt.Sprintf("; %[1]s := lullWork(); _ = %[1]s; %[2]s; ", before, take)
 	if head != nil {
 		code = m.onLineOf(head, start, code)
 	}
 	m.early = append(m.early, Edit{At: start, Text: code})
 	for _, exit := range exitsOf(list, m.Info) {
-		m.late = slices.Insert(m.late, 0, Edit{At: exit.Pos(), Text: resume + "; "})
+		m.late = slices.Insert(m.late, 0, Edit{At: exit.Pos(), Text: end + "; "})
 	}
-	m.afterBatching(list, resume)
+	m.afterBatching(list, "lullResume("+before+")")
 	if last := list[len(list)-1]; !is[*ast.BranchStmt](last) && !is[*ast.ReturnStmt](last) {
-		m.late = slices.Insert(m.late, 0, Edit{At: last.End(), Text: "; " + resume})
+		m.late = slices.Insert(m.late, 0, Edit{At: last.End(), Text: "; " + end})
 	}
 }
 

@@ -21,7 +21,7 @@ func startNATS(address string) {
 	published := make(chan *nats.Msg, 1000)
 	must(conn.ChanSubscribe(name+".publish", published))
 	go eachPublished(published)
-	for way, each := range map[string]func(chan *nats.Msg){"reassigned": eachReassigned, "wrapped": eachWrapped, "paired": eachPaired} {
+	for way, each := range map[string]func(chan *nats.Msg){"reassigned": eachReassigned, "wrapped": eachWrapped, "paired": eachPaired, "request-in-loop": eachRequest} {
 		messages := make(chan *nats.Msg, 1000)
 		must(conn.ChanSubscribe(name+"."+way, messages))
 		go each(messages)
@@ -48,6 +48,10 @@ func startNATS(address string) {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
 		_, err := conn.RequestWithContext(ctx, to+".request", []byte(job))
+		return err
+	}
+	ways["request-in-loop"] = func(_ context.Context, to, job string) error {
+		_, err := conn.Request(to+".request-in-loop", []byte(job), time.Minute)
 		return err
 	}
 	ways["publish"] = func(_ context.Context, to, job string) error {
@@ -87,6 +91,14 @@ func onRequest(m *nats.Msg) {
 	work(job)
 	awaitEnd(string(job))
 	_ = m.Respond(nil) // its sender may want none
+}
+
+func eachRequest(messages chan *nats.Msg) {
+	for m := range messages {
+		work(m.Data) // the turn begins
+		seeNoToken(m.Header)
+		check(m.Respond(nil))
+	}
 }
 
 func eachPublished(messages chan *nats.Msg) {

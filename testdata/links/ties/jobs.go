@@ -27,6 +27,13 @@ func startJobs() {
 		commits <- c
 		<-c.done
 	})
+	left := make(chan struct{})
+	on("/join-and-stay", func(r *http.Request) {
+		commits <- &commit{"other", r.Context(), make(chan struct{})}
+		<-left
+	})
+	on("/leave", func(*http.Request) { close(left) })
+	on("/call-leader", func(r *http.Request) { get(r.Context(), own+"/lead", nil) })
 	on("/lead", func(r *http.Request) {
 		write(<-commits)
 		write(&commit{"own", r.Context(), make(chan struct{})})
