@@ -36,6 +36,7 @@ type generator struct {
 	names   int
 	common  []string // the kinds that it picks from
 	detours bool
+	idioms  bool
 	callees []string // templates of calls that give an int
 	calls   int      // how many more of those the function may have
 }
@@ -64,6 +65,9 @@ func generate(seed uint64, functions int, g generator) Program {
 		g.line("%q\n%q\n%s)", Module+"/model", "google.golang.org/protobuf/types/known/durationpb", below)
 		g.line("var _, _, _, _ = fmt.Sprint, slices.Values[[]int], strings.SplitSeq, context.Background\nvar _ durationpb.Duration")
 		g.line("type Service struct {\nmodel.Base\nName string\n}")
+		if g.idioms {
+			g.line(idiomGlobals)
+		}
 		var calls []string
 		if len(g.callees) > 0 {
 			g.line("var _ %s.Service", strings.Trim(below[strings.LastIndex(below, "/")+1:], "\"\n"))

@@ -104,9 +104,12 @@ var commonKinds = strings.Fields("int int int int bool string string item item p
 
 func (g *generator) statements(b *block, count int) {
 	for range count {
-		if b.depth > 0 && g.IntN(4) == 0 {
+		switch {
+		case g.idioms && b.depth > 0 && g.IntN(6) == 0:
+			g.idiom(b)
+		case b.depth > 0 && g.IntN(4) == 0:
 			g.compound(b)
-		} else {
+		default:
 			g.simple(b)
 		}
 	}

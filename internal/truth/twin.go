@@ -168,14 +168,27 @@ func (x instrumenter) note(method string, site int, at token.Pos) string {
 	var names []string
 	var pointers strings.Builder
 	innermost := x.scope.Innermost(at)
-	for scope := innermost; scope != nil && scope != x.scope; scope = scope.Parent() {
+	for scope := innermost; scope != nil; scope = scope.Parent() {
 		for _, name := range scope.Names() {
-			v, isVariable := scope.Lookup(name).(*types.Var)
-			if _, meant := innermost.LookupParent(name, at); isVariable && meant == types.Object(v) && name != "_" {
+			object := scope.Lookup(name)
+			if _, meant := innermost.LookupParent(name, at); meant == object && x.pointerTo(object) != "" {
 				names = append(names, name)
-				pointers.WriteString(", &" + name)
+				pointers.WriteString(", " + x.pointerTo(object))
 			}
 		}
 	}
 	return fmt.Sprintf("truthCall.%s(%d, %q%s); ", method, site, strings.Join(names, " "), &pointers)
+}
+
+// pointerTo returns an expression, which is empty for a name that is not recorded.
+func (x instrumenter) pointerTo(object types.Object) string {
+	name := object.Name()
+	_, isVariable := object.(*types.Var)
+	switch isNoted := strings.HasPrefix(name, notedPrefix); {
+	case isVariable && name != "_" && (isNoted || object.Parent() != x.scope):
+		return "&" + name
+	case isNoted:
+		return "truthRecorder.Constant(" + name + ")"
+	}
+	return ""
 }

@@ -205,13 +205,15 @@ func checkProgram(t *testing.T, program truth.Program, record *truth.Record, boa
 }
 
 func checkBuilds(t *testing.T, builds string, program truth.Program, record *truth.Record, board *scoreboard, seed uint64, sets int) {
-	eachTrial(t, builds, program, record, board, seed, func(r *trial) {
-		r.checkValues()
-		r.checkConditions()
-		for i := 0; i < sets && len(r.exact) > 0; i++ {
-			r.Run("set", r.checkSet)
-		}
-	})
+	eachTrial(t, builds, program, record, board, seed, func(r *trial) { r.checkAll(sets) })
+}
+
+func (r *trial) checkAll(sets int) {
+	r.checkValues()
+	r.checkConditions()
+	for i := 0; i < sets && len(r.exact) > 0; i++ {
+		r.Run("set", r.checkSet)
+	}
 }
 
 func eachTrial(t *testing.T, builds string, program truth.Program, record *truth.Record, board *scoreboard, seed uint64, check func(*trial)) {
@@ -558,7 +560,11 @@ func (r *trial) checkSetAt(t *testing.T, site int, choose func(possible []record
 	set := choose(settings)
 	frame := frames[set.Frame]
 	f := finding{question: "set", text: fmt.Sprintf("%s:%d (%s of %s): %s = %s", filepath.Base(frame.File), frame.Line, frameKind(set.Frame), r.Sites[site].Location(""), set.Target, set.Source)}
-	_, refusal := x.Set(frame.Place, set.Target, set.Source)
+	place, name := frame.Place, set.Target
+	if name == truth.Global { // as with --process, which names no frame
+		place, name = api.Place{}, strings.TrimSuffix(filepath.Base(frame.File), "go")+name
+	}
+	_, refusal := x.Set(place, name, set.Source)
 	want := r.Output
 	if f.right = 1; refusal != nil {
 		f.verdicts, f.text = verdicts{refused: 1}, f.text+": "+refusal.Error()

@@ -33,7 +33,7 @@ type Value struct{ Variable, Expr, Text string }
 // A Setting is an assignment, to be made just before a step in one of its frames.
 type Setting struct {
 	Step, Frame int
-	// Target is the Expr of a Value, or a variable. Source is a literal, or another variable.
+	// Target is the Expr of a Value, or a variable. Source is a literal, or another variable or its address.
 	Target, Source string
 }
 
@@ -84,6 +84,9 @@ func check(err error) {
 		os.Exit(1)
 	}
 }
+
+// Constant lets a constant be recorded as a variable is.
+func Constant[T any](value T) *T { return &value }
 
 // Enter is called first in each function.
 func Enter() *Call {
@@ -149,13 +152,21 @@ func (s scope) variables() map[string]reflect.Value {
 
 func (s scope) assign(target, source string) {
 	places := s.variables()
-	from, isVariable := places[source]
+	name, isAddress := strings.CutPrefix(source, "&")
+	from, isVariable := places[name]
 	s.walk(func(v Value, place reflect.Value) { places[v.Expr] = place })
 	to := places[target]
 	to = reflect.NewAt(to.Type(), to.Addr().UnsafePointer()).Elem() // which may be an unexported field
-	if isVariable {
+	switch {
+	case isAddress:
+		to.Set(from.Addr())
+	case isVariable:
 		to.Set(from)
-	} else {
+	case strings.HasPrefix(source, "[]"):
+		_, elements, _ := strings.Cut(strings.TrimSuffix(source, "}"), "{")
+		to.SetZero() // or else the old elements would be overwritten
+		check(json.Unmarshal([]byte("["+elements+"]"), to.Addr().Interface()))
+	default:
 		check(json.Unmarshal([]byte(source), to.Addr().Interface()))
 	}
 }
