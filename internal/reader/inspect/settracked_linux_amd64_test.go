@@ -6,7 +6,6 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
-	"lull.example/lull/internal/truth"
 )
 
 const trackedMain = `package main
@@ -83,12 +82,7 @@ func TestANewSliceIsRefusedIfADependencyMayTrackIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := &trial{T: t, build: "plain", dir: t.TempDir()}
-			must.Succeed(t, truth.Program{Files: map[string]string{
-				"go.mod":                           "module " + truth.Module + "\n\ngo 1.25\n\nrequire example.test/pool v1.0.0\n",
-				"main.go":                          trackedMain,
-				"vendor/modules.txt":               "# example.test/pool v1.0.0\n## explicit; go 1.25\nexample.test/pool\n",
-				"vendor/example.test/pool/pool.go": strings.Replace(trackingPool, "STATEMENTS", c.statements, 1),
-			}}.Write(r.dir))
+			must.Succeed(t, withDependency(trackedMain, "pool", strings.Replace(trackingPool, "STATEMENTS", c.statements, 1)).Write(r.dir))
 			r.compile()
 			x := r.start(t)
 			hit := x.stopAt("main.pause")
