@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 )
 
 func TestOnlyProvenCyclesAreDeadlocks(t *testing.T) {
@@ -45,4 +47,19 @@ func TestOnlyProvenCyclesAreDeadlocks(t *testing.T) {
 			t.Errorf("%s is said to wait for %q, want %q", names[r.ID], names[r.WaitsFor], want)
 		}
 	}
+}
+
+func TestALockThatAnotherPackageLetGoIsNoDeadlock(t *testing.T) {
+	o := threeDesks(t)
+	o.send("/sublet/via/via/borrow/")
+	var list api.RequestList
+	rig.Until(t, "the request has come back for the lock", func() bool {
+		list = o.list()
+		return len(list.Cycles)+len(list.PossibleCycles) == 1
+	})
+	var showed error
+	if len(list.Cycles) > 0 {
+		showed = errors.New("a request is said to wait for itself, though it has let go of the lock")
+	}
+	knownbug.Expect(t, "requests-names-holder-that-unlocked", showed)
 }

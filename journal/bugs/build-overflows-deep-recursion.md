@@ -6,7 +6,19 @@ Open. Found by a model tester of values, expressions and steps.
 
 **Cause.** Each kept variable has a slot of its own, so a frame can be over twice as large. A plain build gives no slot to a variable that it has done with.
 
-**Ways out, neither of which was tried.** Keeping nothing in a function that calls itself would lose the variables of parsers and tree walks, and would miss recursion through interfaces and other packages.
-Raising the runtime's limit would let an endless recursion take several GB, and would override `debug.SetMaxStack`.
+**Tried.** A runtime whose limit is four times as high, with Go 1.26.8. The test's function has a frame of 48 bytes in a plain build, and of 144 from `lull build`.
 
-**Test.** `TestARecursionGoesAsDeepAsInAPlainBuild` in internal/weave is expected to fail.
+| Build | 6 million calls | Peak memory of a recursion that overflows |
+|---|---|---|
+| Plain | Returns | 1.1 GB |
+| `lull build` | Overflows | 1.1 GB |
+| With the higher limit | Returns, at 1.9 GB | 4.2 GB |
+
+It was not kept. Runaway recursions are far commoner than sound ones of that depth, and under a memory limit they would be killed with no trace. It would also override `debug.SetMaxStack`.
+
+**Why no fix keeps both promises.** Take a function with a context, which reads k words of input into variables, has done with them, and calls itself. A plain build needs no room for them.
+lull promises those variables in every caller, and input cannot be worked out again, so d calls need 8kd more bytes: on the stack, or elsewhere. With any limit on memory, some depth then fits the plain build alone.
+No fixed factor covers every k. Only keeping fewer variables would, and that takes them from every parser and tree walk, at any depth.
+Go promises no depth either: with `-gcflags='-N -l'`, the same frame has 184 bytes.
+
+**Test.** `TestARecursionGoesAsDeepAsInAPlainBuild` in internal/weave is expected to fail. It does require half of its depth.

@@ -17,5 +17,6 @@ Refusing such conditions would also refuse those on small maps, which work.
 **The rest.** Those passes are listed as [undecided](../undecided.md), each with its copy, and `break` warns of a condition whose key the host cannot work out. What an interface holds is known only at a pass, so it has no warning.
 
 **Tests.** `TestAHugeKeyInALargeMapIsWarnedOfAndNeverTakenForAMiss`, and one expression in `TestNeedsCoverEntriesOfLargeMaps`, in internal/reader/inspect. Both were expected failures that asked for the entry. They now require the entry or `not captured`.
+`TestAConditionFindsAHugeKeyInALargeMap` still asks for the entry, and is expected to fail.
 
 **To avoid it.** Put the key in a variable of its own type, or use a stop.

@@ -29,5 +29,6 @@ The label errs towards doubt. It does not ask whether a caller still holds the o
 In a plain build, a pointer that leads to neither the present stack nor a span of objects is labelled too, since it may be into a stack that the goroutine has left. That misses an old stack that the heap has since given to objects, before the first collection.
 
 **Tests.** `TestAConditionThatMayHaveReadAFreedObjectIsLabelled` and `TestAConditionThatMayHaveReadAnOldStackIsLabelled` in internal/reader/inspect.
+`TestAConditionDoesNotReadAFreedObject` wants no false hit at all, and is expected to fail.
 
 **To avoid the label.** Put the condition on a line before the pointer's last use, or test a value that is not behind it.

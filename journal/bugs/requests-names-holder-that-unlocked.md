@@ -10,4 +10,6 @@ Found by a model tester of the bugs that the project admits.
 
 **Cost.** A direct unlock of another lock raises the doubt too. A function of another package that lets go of its caller's lock is not seen, other than `Cond.Wait`. Agents send one more field.
 
-**Test.** `TestOnlyProvenCyclesAreDeadlocks` in e2e/requests.
+**Left.** Counting every package's unlocks was ruled out by reading, and not built: a gRPC client unlocks directly in frames that stay on the stack during a call, and the agent cannot tell libraries from the program.
+
+**Tests.** `TestOnlyProvenCyclesAreDeadlocks` in e2e/requests. `TestALockThatAnotherPackageLetGoIsNoDeadlock` is expected to fail.

@@ -16,6 +16,6 @@ Found by a model tester of the clients.
 - A body that is a function of its own. Which call its function is in is known only at a hit. Checking every call that the function makes was not built.
 - Memory that a later line is about to overwrite. Whether a pointer leads there is tested at each pass, since it may lead elsewhere on others. Nothing was built for it.
 
-**Test.** TestAConditionInAnInlinedRangeBodyIsRefusedOrHasItsValues, in internal/reader/inspect. TestAConditionInACalledRangeBodyIsNeverTakenForFalse covers the first kind.
+**Test.** TestAConditionInAnInlinedRangeBodyIsRefusedOrHasItsValues, in internal/reader/inspect. TestAConditionInACalledRangeBodyIsNeverTakenForFalse covers the first kind, and reports it as an expected failure.
 
 **To avoid it.** Use `lull build --debug-main`.

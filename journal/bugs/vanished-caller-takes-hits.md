@@ -21,5 +21,6 @@ uses are matched by name, and those led from `sort.IntSlice.Less` to nearly ever
 **Cost.** Of those lines, 58 are refused, as before. A program that an earlier `lull build` made lacks the callers' names, so there each caller with no code causes a refusal.
 
 **Left.** A caller with no code is not followed on through a library's function that has none either. And if one use both keeps a function's value and has it inlined to nothing, that is not seen.
+Both kinds of breakpoint are marked as inferred, which `TestACallThatLeavesNoTraceIsNotMissedWithoutAMark` checks.
 
 **Test.** `TestALineMissesNoHitToACallerThatHasVanished`, `TestACallerThatHasVanishedIsToldFromADeadOne` and `TestRareShapesMatchTheirRecord` in internal/reader/inspect.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -19,7 +20,7 @@ func TestAConditionInAnInlinedRangeBodyIsRefusedOrHasItsValues(t *testing.T) {
 // In this build, the bodies are functions of their own, so a missing value shows only at a pass, which is then undecided.
 func TestAConditionInACalledRangeBodyIsNeverTakenForFalse(t *testing.T) {
 	t.Parallel()
-	t.Log(acceptedInVain(t, "default"))
+	knownbug.Expect(t, "valueless-condition-accepted", acceptedInVain(t, "default"))
 }
 
 // acceptedInVain returns an error for each condition that is accepted, and then lacks a value. The others must have their hits.

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"lull.example/lull/e2e/requests/testdata/desk/loan"
 )
 
 var (
@@ -34,6 +36,11 @@ func init() {
 		other.Wait()
 		forward(r.Context(), r)
 		lent.Lock()
+	}
+	routes["sublet"] = func(_ http.ResponseWriter, r *http.Request) {
+		lent.Lock()
+		defer lent.Unlock()
+		loan.Lend(&lent, func() { forward(r.Context(), r) })
 	}
 	routes["borrow"] = func(http.ResponseWriter, *http.Request) { lent.Lock() }
 	routes["hand"] = func(http.ResponseWriter, *http.Request) {
