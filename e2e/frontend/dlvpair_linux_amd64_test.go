@@ -46,26 +46,30 @@ func TestAChangeOfABusyTracepointShowsNoPassTwice(t *testing.T) {
 		changed <- err
 	}()
 	passes := 0
-	for ; len(changed) == 0; passes++ {
+	for ; passes == 0 || len(changed) == 0; passes++ {
 		s.order(passes)()
 	}
 	rig.Check(t, <-changed)
-	var skipped int // by a host with no CPU to spare, and so never shown
 	rig.Until(t, "the passes are listed", func() bool {
 		list := rig.Ask[struct{ Hits, Undecided []api.Hit }](s.User, "hits")
-		skipped = 0
-		for _, run := range list.Undecided {
-			skipped += max(run.Passes, 1)
+		listed := len(list.Hits)
+		for _, run := range list.Undecided { // by a host with no CPU to spare, and so never shown
+			listed += max(run.Passes, 1)
 		}
-		return len(list.Hits)+skipped >= passes
+		return listed >= passes
 	})
+	last := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{FunctionName: "main.price"})) // a stop comes after all traces
+	s.order(passes)
 	shown := map[string]bool{}
-	for range passes - skipped {
-		value := d.continueOnce().BreakpointInfo.Variables[0]
+	for at := d.continueOnce(); at.Breakpoint.ID != last.ID; at = d.continueOnce() {
+		value := at.BreakpointInfo.Variables[0]
 		if _, err := strconv.Atoi(value.Value); err == nil && shown[value.Value] { // a pass that was not read has no number
 			t.Errorf("pass %s is shown twice", value.Value)
 		}
 		shown[value.Value] = true
+	}
+	if len(shown) == 0 {
+		t.Errorf("none of %d passes is shown", passes)
 	}
 }
 
