@@ -20,7 +20,7 @@ func TestARestoredFileKeepsItsTimeAndItsHoles(t *testing.T) {
 	must.Succeed(t, os.WriteFile(from.Path("a"), data, 0o600))
 	must.Succeed(t, os.Chtimes(from.Path("a"), made, made))
 	var packed bytes.Buffer
-	a := archive{Writer: tar.NewWriter(&packed), home: from, at: time.Now()}
+	a := archive{Writer: tar.NewWriter(&packed), home: from, at: time.Now(), check: func(string) error { return nil }}
 	must.Succeed(t, a.copyFile(from.Path("a")))
 	must.Succeed(t, a.Close())
 	must.Succeed(t, unpack(tar.NewReader(&packed), to))
