@@ -54,3 +54,22 @@ Another 180 programs, 70 from seed 7100000 and 110 from 7200000, had nothing wro
 A few programs decide that share: in one, a single nested range-over-func body had 986 refusals, since its frame is asked about again at each hit below it. The earlier seeds were not run again, so a change in lull is not ruled out.
 
 Before marks, 420 programs had no wrong value of 2,401,873 in the default build, and 4 of 886,512 in plain builds. Two of 250,985 lines had too few hits, and none of 18,044 steps was wrong.
+
+## Idioms
+
+Hand-written programs found what the generator did not. It had no constants, globals or converted bytes, and a random assignment seldom met the line where it matters.
+`truth.GenerateIdioms` adds such statements, each with the assignment that is worth trying there.
+
+On the fifth release, four such programs showed eight of those bugs: six of `set`, and two of constants. They did not show a late store behind a pointer, an early hit in a literal or a late stop in a statement
+of several lines, though the generator has those shapes. It has none for the bugs that need a call in an expression.
+
+With the fixes, the default builds of 60 programs from seed 6110000 had no wrong answer. Two later ones blamed a `set`, as an initialiser of the program's could be hit before the record began. That was the generator's fault, and is mended.
+A run of 1,000 programs has not been made.
+
+Twelve ordinary programs, from seed 6100000, show what the fixes cost. With `--debug-main` or a plain build, no count differed.
+
+| `lull build` | Fifth release | Sixth |
+|---|---|---|
+| Variables refused, of 85,392 | 0.51% | 0.54% |
+| Variables marked | 0.22% | 0.22% |
+| `set` refused, of 144 | 48 | 51 |
