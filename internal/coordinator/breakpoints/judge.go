@@ -26,6 +26,16 @@ func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *h
 		}
 		return slices.Collect(maps.Keys(hosts))
 	}
+	lasting := func(measure func(*hosts.Link) time.Duration) func(time.Duration) []string {
+		return func(least time.Duration) (names []string) {
+			for _, link := range table.Latest() {
+				if measure(link) >= least {
+					names = append(names, link.Name)
+				}
+			}
+			return names
+		}
+	}
 	return counts.New(db, listed, counts.Fleet{
 		IsAlone: isAlone,
 		Intent: func(breakpoint int) (hostapi.Intent, bool) {
@@ -59,8 +69,10 @@ func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *h
 			})
 			return word, err
 		},
-		MayPass: groupHosts,
-		Sharers: func(breakpoint int) int { return len(groupHosts(breakpoint)) },
+		AbsentFor:  lasting((*hosts.Link).Absence),
+		PresentFor: lasting((*hosts.Link).Presence),
+		MayPass:    groupHosts,
+		Sharers:    func(breakpoint int) int { return len(groupHosts(breakpoint)) },
 	})
 }
 

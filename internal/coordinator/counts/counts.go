@@ -37,6 +37,10 @@ type Fleet struct {
 	Sharers func(breakpoint int) int
 	// MayPass names the hosts that run a member of a breakpoint's group, or did when they were last heard.
 	MayPass func(breakpoint int) []string
+	// AbsentFor names the hosts that have been silent or without a session for at least some time.
+	AbsentFor func(time.Duration) []string
+	// PresentFor names those that have been heard for at least some time, with no long break.
+	PresentFor func(time.Duration) []string
 	// AskWaiting makes that call of a host, and waits for a session if there is none.
 	AskWaiting func(ctx context.Context, host string, breakpoint int) (hostapi.Waiting, error)
 	// IsAlone says that no other coordinator can take over, so a count goes on though the disk refuses it.

@@ -39,12 +39,14 @@ func newFleet(t *testing.T, condition string, times int) *fleet {
 
 func (f *fleet) start(db *store.DB) {
 	f.Counts = New(db, hits.New(db, func(context.Context, bool) string { return "" }), Fleet{
-		Hosts:    func() []string { return f.hosts },
-		Memories: func() map[string]hitcount.Memory { return f.memories },
-		Intent:   func(int) (hostapi.Intent, bool) { return hostapi.Intent{}, true },
-		MayPass:  func(int) []string { return nil },
-		IsAlone:  func() bool { return true },
-		Sharers:  func(int) int { return f.sharers },
+		Hosts:      func() []string { return f.hosts },
+		Memories:   func() map[string]hitcount.Memory { return f.memories },
+		Intent:     func(int) (hostapi.Intent, bool) { return hostapi.Intent{}, true },
+		MayPass:    func(int) []string { return nil },
+		AbsentFor:  func(time.Duration) []string { return nil },
+		PresentFor: func(time.Duration) []string { return nil },
+		IsAlone:    func() bool { return true },
+		Sharers:    func(int) int { return f.sharers },
 	})
 }
 

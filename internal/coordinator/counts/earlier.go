@@ -86,7 +86,8 @@ func (w *write) noteEarlier(c *call) {
 	e := &w.earlier
 	e.note(c.host, hostapi.Waiting{Epoch: c.Report.Epoch, Serial: c.Serial, Unoffered: c.Unoffered})
 	if !e.isAsking && w.book.OrderMatters() && e.isLate(c) {
-		w.toAsk = slices.DeleteFunc(slices.Clone(w.roster), func(host string) bool { return host == c.host || e.absent[host] })
+		skipsLost := !w.holds && slices.Contains(w.steady, c.host) // or else one cut may just have ended for both
+		w.toAsk = slices.DeleteFunc(slices.Clone(w.roster), func(host string) bool { return host == c.host || e.absent[host] || skipsLost && w.lost[host] })
 		e.askedAt, e.isAsking = c.arrived, len(w.toAsk) > 0
 	}
 }
@@ -113,13 +114,16 @@ func (w *write) poll() {
 			delete(unheard, entry.Host)
 		}
 	}
-	w.toAsk = slices.DeleteFunc(slices.Clone(w.mayPass), func(host string) bool { return !unheard[host] || e.absent[host] })
+	w.toAsk = slices.DeleteFunc(slices.Clone(w.mayPass), func(host string) bool { return !unheard[host] || e.absent[host] || w.lost[host] })
 	e.isAsking = len(w.toAsk) > 0
 }
 
-// silentHosts names those of the group that were asked in vain.
+// silentHosts names those of the group that were asked in vain, or that polls leave out.
 func (w *write) silentHosts() []string {
-	return slices.DeleteFunc(slices.Clone(w.mayPass), func(host string) bool { return !w.earlier.absent[host] || !slices.Contains(w.roster, host) })
+	return slices.DeleteFunc(slices.Clone(w.mayPass), func(host string) bool {
+		isSilent := w.earlier.absent[host] || w.lost[host] && !w.holds
+		return !isSilent || !slices.Contains(w.roster, host)
+	})
 }
 
 // withEarlier names the hosts that have passes from before a time, and offer none now. Those that are overdue are named apart.

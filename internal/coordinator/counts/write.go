@@ -24,7 +24,9 @@ type write struct {
 	roster   []string
 	memories map[string]hitcount.Memory
 	sharers  int
-	mayPass  []string // hosts; only set if some call has new passes
+	mayPass  []string        // hosts; only set if some call has new passes
+	lost     map[string]bool // hosts that have already been absent for as long as a poll would wait
+	steady   []string        // hosts that have been heard for that long
 	// mayLetGo says that a hit can give back its place under --times.
 	mayLetGo bool
 	keeps    bool // its hits are snapshots
@@ -77,7 +79,11 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 		w.sharers = max(1, c.fleet.Sharers(n.breakpoint))
 	}
 	if stands && slices.ContainsFunc(w.calls, func(c *call) bool { return c.Report.Wanted > c.Report.Limit }) {
-		w.mayPass = c.fleet.MayPass(n.breakpoint)
+		w.mayPass, w.lost = c.fleet.MayPass(n.breakpoint), setOf(c.fleet.AbsentFor(askTime))
+		w.steady = c.fleet.PresentFor(askTime)
+		for _, heard := range w.calls {
+			delete(w.lost, heard.host)
+		}
 	}
 	var hasRun bool
 	err := c.hits.Update(func(tx *store.Tx) []hitlog.HostRecord {

@@ -16,6 +16,9 @@ import (
 // lingerPatience is how long a welcomed agent may take to begin its session.
 const lingerPatience = 15 * time.Second
 
+// longSilence is more than a busy host's brief stall.
+const longSilence = time.Second
+
 // A Link is one session with one agent. Its exported fields do not change once it is in a Table.
 type Link struct {
 	ID         int
@@ -39,7 +42,8 @@ type Link struct {
 	changed   notify.Signal
 	caughtUp  atomic.Bool               // the coordinator has every hit that the agent kept for it
 	lingering atomic.Bool               // the agent has made the call whose end ends the session
-	silent    atomic.Bool               // the clock does not hear its host
+	silent    atomic.Pointer[time.Time] // since when the clock has not heard its host
+	returned  atomic.Pointer[time.Time] // when the session began, or its last long silence ended
 	reported  atomic.Pointer[time.Time] // its inventory
 	ended     atomic.Pointer[time.Time]
 	disk      atomic.Value      // what is wrong with it, as a string
@@ -55,6 +59,7 @@ func NewLink(ctx context.Context, request hostapi.JoinRequest, address netip.Add
 		Contact: readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)},
 	}
 	l.intents.Store(&request.Orders.Intents)
+	l.returned.Store(new(time.Now()))
 	l.Ctx, l.cancel = context.WithCancel(ctx)
 	context.AfterFunc(l.Ctx, l.Client.Close)
 	time.AfterFunc(lingerPatience, func() {
@@ -130,10 +135,32 @@ func (l *Link) SetDoubt(doubt string) { l.doubt.Store(doubt) }
 // SetSilent takes in the clock's word on the host. A nil link has no session to mark.
 func (l *Link) SetSilent(silent bool) {
 	if l != nil {
-		l.silent.Store(silent)
+		var since *time.Time
+		if silent {
+			since = new(time.Now())
+		} else if l.Absence() >= longSilence {
+			l.returned.Store(new(time.Now()))
+		}
+		l.silent.Store(since)
 		l.changed.Broadcast()
 	}
 }
 
 // IsSilent reports whether the clock does not hear the host, though its session may not have ended.
-func (l *Link) IsSilent() bool { return l.silent.Load() }
+func (l *Link) IsSilent() bool { return l.silent.Load() != nil }
+
+// Absence is how long the host has been silent or without a session, or 0.
+func (l *Link) Absence() time.Duration {
+	if since := l.silent.Load(); since != nil {
+		return max(time.Since(*since), l.Away())
+	}
+	return l.Away()
+}
+
+// Presence is how long the host has been in this session with no long silence.
+func (l *Link) Presence() time.Duration {
+	if l.Absence() >= longSilence {
+		return 0
+	}
+	return time.Since(*l.returned.Load())
+}

@@ -1,0 +1,49 @@
+package counts
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lull.example/lull/internal/hitcount"
+	"lull.example/lull/internal/hostapi"
+)
+
+func TestANewCountDoesNotWaitForAHostThatWasLostEarlier(t *testing.T) {
+	for name, test := range map[string]struct {
+		absence, want time.Duration
+		arrival       int64
+		steady        []string
+	}{
+		"just gone":         {absence: time.Second, arrival: 2, steady: []string{"b"}, want: askTime},
+		"lost":              {absence: askTime, arrival: 2},
+		"a late pass":       {absence: askTime, arrival: 3, steady: []string{"b"}},
+		"both were cut off": {absence: askTime, arrival: 3, want: askTime},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t, "", 1)
+			f.logOnAllHosts()
+			f.fleet.AbsentFor = func(least time.Duration) []string {
+				if test.absence < least {
+					return nil
+				}
+				return []string{"a"}
+			}
+			f.fleet.PresentFor = func(time.Duration) []string { return test.steady }
+			f.fleet.AskWaiting = func(ctx context.Context, _ string, _ int) (hostapi.Waiting, error) {
+				<-ctx.Done()
+				return hostapi.Waiting{}, ctx.Err()
+			}
+			began := time.Now().Add(time.Nanosecond) // tell sleeps that long first
+			f.tell("b", test.arrival, 0, hitcount.Report{Epoch: 20, Wanted: 1}, passAt(2, 1))
+			if waited := time.Since(began); waited != test.want {
+				t.Errorf("%s: the pass waited %v, and not %v", name, waited, test.want)
+			}
+			if hits := f.listed(); len(hits) != 1 || !strings.Contains(hits[0].Note, "host a, which did not answer") {
+				t.Errorf("the hits are %+v", hits)
+			}
+		})
+	}
+}
