@@ -15,6 +15,8 @@ type BackupPart struct {
 	ID   string `json:"id"`
 	Data []byte `json:"data"`
 	Last bool   `json:"last"`
+	// Damaged, in the last part, names the files that were saved as they are, since no coordinator has a sound copy.
+	Damaged []string `json:"damaged,omitempty"`
 }
 
 // A Recovery says what the fleet goes on with.

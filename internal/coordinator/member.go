@@ -96,7 +96,9 @@ func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
 	if config.Restore == "" {
 		restore.NotePlainStart(config.Home, db, join != nil)
 	}
-	restore.BeginMissingEra(config.Home, db)
+	if join == nil { // or else others may have joined since the disk was written, so it waits until a host vouches for that disk
+		restore.BeginMissingEra(config.Home, db, false)
+	}
 	m := &member{config: config}
 	m.port, err = listen(db, config.Listen, config.Home)
 	if err != nil {

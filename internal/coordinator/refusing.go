@@ -55,7 +55,7 @@ func (m *member) refuse(ctx context.Context, term *replica.Term, why string) (er
 	}
 	tickets.RecallRevocations()
 	inviter := &admin.Service{Address: m.address, Term: term, DB: term.DB, Tickets: tickets, Audit: audit}
-	refusal := &restore.Refusal{Why: why, DB: term.DB, Tickets: tickets, Invite: inviter.Invite, Done: end, IsAlone: m.IsAlone()}
+	refusal := &restore.Refusal{Why: why, DB: term.DB, Tickets: tickets, Invite: inviter.Invite, Done: end, IsAlone: m.IsAlone(), HasTicket: m.config.Join != ""}
 	routes := refusal.Routes()
 	recovering, done := context.WithCancel(ctx)
 	go func() {

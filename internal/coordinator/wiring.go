@@ -133,7 +133,7 @@ func (c *coordinator) wire() {
 		Floor: c.floor, Blobs: c.blobs, Users: c.pauses.Users, Costs: c.costs, Stacks: c.stacks, Backlog: &c.backlog,
 	}
 	c.importer = &restore.AuditImporter{Audit: c.audit, Tickets: c.tickets, IsSafe: c.hasThree}
-	c.saving = &restore.Backups{Ctx: c.ctx, Home: c.member.config.Home, DB: c.db, Key: c.member.issuer.KeyFile(), Audit: c.audit, Check: c.blobs.Check}
+	c.saving = &restore.Backups{Ctx: c.ctx, Home: c.member.config.Home, DB: c.db, Key: c.member.issuer.KeyFile(), Audit: c.audit, Mend: c.blobs.Mend}
 	c.saving.LacksFiles = func() bool { return c.blobs.Lacks("") }
 	c.metrics = status.NewMetrics(c.status)
 }

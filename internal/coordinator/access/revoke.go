@@ -44,13 +44,18 @@ func (c *Tickets) revocationName(role api.Role, name string) string {
 // inAnyCase stands for a name however it is capitalised.
 func inAnyCase(name string) string { return "*" + strings.ToLower(name) }
 
-// Serial is that of someone's next ticket, and the lowest that works. Formats 1 and 2 counted for each spelling.
+// Serial is that of someone's next ticket, and the lowest that works.
 func (c *Tickets) Serial(owner api.User, orders *intents.Orders) int {
-	serial := orders.Revocations[c.revocationName(owner.Role, owner.Name)] + orders.Revocations[c.revocationName(owner.Role, inAnyCase(owner.Name))]
+	serial := c.serialByName(owner, orders)
 	if owner.Role == api.RoleHost || owner.Name == Administrator {
 		return serial
 	}
 	return max(serial, orders.Revocations[allUsers])
+}
+
+// serialByName counts only the revocations that name someone. Formats 1 and 2 counted for each spelling.
+func (c *Tickets) serialByName(owner api.User, orders *intents.Orders) int {
+	return orders.Revocations[c.revocationName(owner.Role, owner.Name)] + orders.Revocations[c.revocationName(owner.Role, inAnyCase(owner.Name))]
 }
 
 // allUsers has the lowest serial that any user's ticket may have.
@@ -67,9 +72,9 @@ func VoidUsers(orders *hostapi.Orders) {
 	*orders = orders.WithRevocations(map[string]int{allUsers: highest + mostRevocations})
 }
 
-// IsByRevoked reports whether the orders revoke the ticket that set a breakpoint.
+// IsByRevoked reports whether the orders revoke the ticket that set a breakpoint. VoidUsers does not count, since breakpoints outlive it.
 func (c *Tickets) IsByRevoked(intent hostapi.Intent, orders *intents.Orders) bool {
-	return intent.Ticket != 0 && intent.Ticket <= c.Serial(api.User{Name: intent.Owner}, orders)
+	return intent.Ticket != 0 && intent.Ticket <= c.serialByName(api.User{Name: intent.Owner}, orders)
 }
 
 // Revoke ends someone's tickets. The serial follows real time, so that a coordinator with an old disk

@@ -40,14 +40,23 @@ func (s *Store) entry(name string) (blob Blob) {
 	return blob
 }
 
-// Check compares a stored file with its hash, and replaces a damaged copy with another coordinator's.
-func (s *Store) Check(ctx context.Context, name string) error {
+// Mend compares a stored file with its hash, and replaces a damaged copy with another coordinator's.
+func (s *Store) Mend(ctx context.Context, name string) (staysDamaged bool, err error) {
 	blob := s.entry(name)
 	if !blob.isStored() {
-		return nil
+		return false, nil
 	}
-	err := s.mirror.fetch(ctx, name, blob)
+	err = s.mirror.fetch(ctx, name, blob)
 	if errors.Is(err, errNowhere) {
+		return true, nil
+	}
+	return false, err
+}
+
+// Check is Mend for a caller that has no use for a damaged file.
+func (s *Store) Check(ctx context.Context, name string) error {
+	staysDamaged, err := s.Mend(ctx, name)
+	if staysDamaged {
 		return rpc.Errorf(rpc.Failed, "%s is damaged, and no coordinator has a sound copy", name)
 	}
 	return err

@@ -33,6 +33,9 @@ func (m *Member) isProven() bool {
 	return err == nil && m.state.position().Index > 0 && (!isMarked || m.Voters() > 1)
 }
 
+// MarkProven notes that a host has joined a state's era.
+func MarkProven(tx *store.Tx) { unproven.Delete(tx, eraKey) }
+
 // proveEra removes the mark once a host has joined.
 func (t *Term) proveEra() {
 	for ; t.Ctx.Err() == nil; notify.Sleep(t.Ctx, pollPeriod) {
@@ -40,7 +43,7 @@ func (t *Term) proveEra() {
 			return
 		}
 		if t.member.hosts() > 0 {
-			_ = t.DB.Update(func(tx *store.Tx) { unproven.Delete(tx, eraKey) }) // or else it tries again
+			_ = t.DB.Update(MarkProven) // or else it tries again
 		}
 	}
 }

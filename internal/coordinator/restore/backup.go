@@ -44,8 +44,8 @@ type Backups struct {
 	Audit *access.Audit
 	// LacksFiles reports whether this disk has yet to fetch some from the other coordinators.
 	LacksFiles func() bool
-	// Check mends a file that is damaged, by its name in the home, or else fails.
-	Check func(ctx context.Context, name string) error
+	// Mend replaces a file that is damaged, by its name in the home, if any coordinator has a sound copy.
+	Mend func(ctx context.Context, name string) (staysDamaged bool, err error)
 
 	open sync.Map // of *stream, by id
 }
@@ -53,6 +53,7 @@ type Backups struct {
 type stream struct {
 	*io.PipeReader
 	abandon *time.Timer
+	damaged []string // the writer's own until the pipe has ended
 }
 
 // Read answers api.Backup.
@@ -74,28 +75,40 @@ func (b *Backups) Read(ctx context.Context, id string) (api.BackupPart, error) {
 	s := found.(*stream)
 	s.abandon.Reset(readTimeout)
 	data, err := io.ReadAll(io.LimitReader(s, partBytes))
-	return api.BackupPart{ID: id, Data: data, Last: len(data) < partBytes}, err
+	part := api.BackupPart{ID: id, Data: data, Last: len(data) < partBytes}
+	if part.Last && err == nil {
+		part.Damaged = s.damaged
+	}
+	return part, err
 }
 
 func (b *Backups) begin() (id string) {
 	id = rand.Text()
 	reader, writer := io.Pipe()
 	ctx, end := context.WithCancel(b.Ctx)
-	b.open.Store(id, &stream{reader, time.AfterFunc(readTimeout, end)})
+	s := &stream{PipeReader: reader, abandon: time.AfterFunc(readTimeout, end)}
+	b.open.Store(id, s)
 	context.AfterFunc(ctx, func() {
 		b.open.Delete(id)
 		_ = reader.Close() // it is always nil, as is the next
 	})
-	go func() { _ = writer.CloseWithError(b.write(writer, id)) }()
+	check := func(name string) error { // a disk that is going bad needs its backup most
+		staysDamaged, err := b.Mend(b.Ctx, name)
+		if staysDamaged {
+			s.damaged = append(s.damaged, name)
+		}
+		return err
+	}
+	go func() { _ = writer.CloseWithError(b.write(writer, id, check)) }()
 	return id
 }
 
-func (b *Backups) write(to io.Writer, id string) error {
+func (b *Backups) write(to io.Writer, id string, check func(name string) error) error {
 	packed, err := zstd.NewWriter(to, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
 	}
-	a := archive{Writer: tar.NewWriter(packed), home: b.Home, at: time.Now(), check: func(name string) error { return b.Check(b.Ctx, name) }}
+	a := archive{Writer: tar.NewWriter(packed), home: b.Home, at: time.Now(), check: check}
 	a.addBytes(b.Home.Path(idFile), []byte(id))
 	a.addBytes(b.Home.Identity(), b.Key)
 	// The files come after the database, so they have all that it names, but for any that has been discarded since.

@@ -74,12 +74,17 @@ func beginEra(tx *store.Tx, orders hostapi.Orders, action, gap string) (ended []
 
 // BeginMissingEra gives a lone coordinator the era that its restore by the fifth release did not begin. Those that were lost before
 // that restore could otherwise depose it. One of several cannot do this, since it would no longer hear the members that are yet to be upgraded.
-func BeginMissingEra(h home.Home, db *store.DB) {
+func BeginMissingEra(h home.Home, db *store.DB, hasHost bool) {
 	lacksEra, _ := store.Read(db, func(tx *store.Tx) bool { // the disk reports its own trouble
 		return Gap(tx) != "" && facts.At(tx, eraKey) == "" && replica.Era(tx) == 0 && !replica.NamesOthers(tx)
 	})
 	if _, err := os.Stat(h.CoordinatorLog()); lacksEra && errors.Is(err, fs.ErrNotExist) {
-		_ = db.Update(func(tx *store.Tx) { replica.BeginEra(tx, 0) }) // on a full disk, at the next start
+		_ = db.Update(func(tx *store.Tx) { // on a full disk, at the next start
+			replica.BeginEra(tx, 0)
+			if hasHost {
+				replica.MarkProven(tx)
+			}
+		})
 	}
 }
 

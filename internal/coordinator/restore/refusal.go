@@ -33,10 +33,11 @@ const firstCallLimit = 10 * gatherTime
 // A Refusal serves in the coordinator's place while its state is outdated. It notes what the hosts
 // say when they try to join, and changes nothing until it is asked to recover.
 type Refusal struct {
-	IsAlone bool // it keeps no replicated log
-	Why     string
-	DB      *store.DB
-	Tickets *access.Tickets
+	IsAlone   bool // it keeps no replicated log
+	HasTicket bool // it was started as one of several
+	Why       string
+	DB        *store.DB
+	Tickets   *access.Tickets
 	// Invite makes a ticket. After a lost key, the hosts need new ones before they can call.
 	Invite func(context.Context, api.InviteRequest) (api.Invitation, error)
 	// Done is called once a recovery has been answered.
@@ -76,7 +77,8 @@ func (r *Refusal) refusal() error {
 	if r.recovered {
 		return errRecovered
 	}
-	return rpc.Errorf(rpc.Unavailable, "the coordinator's disk is old or empty, so it answers nothing: %s; put its newest disk back, start it with "+
+	return rpc.Errorf(rpc.Unavailable, "the coordinator's disk is old or empty, so it answers nothing: %s; if other coordinators are down, start them; "+
+		"or else put its newest disk back, start it with "+
 		"`lull coordinator --restore BACKUP`, or run `lull recover` in its home to go on with what the hosts have (these have called: %s)",
 		r.Why, cmp.Or(hosts.NameSome(slices.Sorted(maps.Keys(r.offers))), "none"))
 }
@@ -122,8 +124,15 @@ func (r *Refusal) AwaitHost(ctx context.Context) {
 	notify.Sleep(ctx, gatherTime)
 }
 
+// errMayHaveCompany keeps an old disk from beginning an era, to which coordinators with sound disks would give way.
+var errMayHaveCompany = rpc.Errorf(rpc.Conflict, "the coordinator has a ticket, so others may have all that its disk lacks, and a recovery would supersede that; "+
+	"start them, or if it is the only coordinator, start it without the ticket and recover then")
+
 // Recover begins a new era with the newest orders that the hosts have. Done follows when ctx ends.
 func (r *Refusal) Recover(ctx context.Context) (api.Recovery, error) {
+	if r.IsAlone && r.HasTicket {
+		return api.Recovery{}, errMayHaveCompany
+	}
 	notify.Sleep(ctx, time.Until(r.began.Add(gatherTime)))
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -14,8 +14,9 @@ import (
 
 func backupCommand() *cobra.Command {
 	type outcome struct {
-		File  string `json:"file"`
-		Bytes int    `json:"bytes"`
+		File    string   `json:"file"`
+		Bytes   int      `json:"bytes"`
+		Damaged []string `json:"damaged,omitempty"`
 	}
 	cmd := &cobra.Command{Use: "backup FILE", Short: "Save all that the coordinators store, the fleet's key included, while they run", Args: takes(1, 1)}
 	return reporting(cmd, func(in *invocation) (outcome, error) {
@@ -33,10 +34,14 @@ func backupCommand() *cobra.Command {
 			if err != nil {
 				return saved, fmt.Errorf("no backup was made: %w", err)
 			}
+			saved.Damaged = part.Damaged
 		}
 		return saved, draft.Commit(saved.File)
 	}, func(in *invocation, saved outcome) {
 		in.out.Linef("Saved %s. Keep it secret: it gives full access to the fleet.", saved.File)
+		for _, name := range saved.Damaged {
+			in.out.Linef("%s is damaged, and no coordinator has a sound copy, so the backup has it as it is.", name)
+		}
 	})
 }
 

@@ -1,0 +1,118 @@
+package sharing
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/coordinator/replica"
+	"lull.example/lull/internal/home"
+)
+
+// returnWithOldDisk starts a lone founder with a ticket, on a disk that its hosts show to be old.
+func (c counters) returnWithOldDisk(join string, alter func()) {
+	putBack := rig.Must(c.Coordinator.CopyDisk())
+	rig.Check(c.T, c.Coordinator.Restart())
+	c.awaitProcesses(1)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "later")
+	rig.Check(c.T, putBack())
+	alter()
+	rig.Check(c.T, c.Coordinator.RestartWith("--join", join))
+	c.awaitRefusal(c.Hosts...)
+}
+
+// Other coordinators, with sound disks, would give way to the recovery's era.
+func TestAFounderWithATicketDoesNotRecoverAlone(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	c.returnWithOldDisk(strings.TrimSpace(c.Admin.Do("invite", "--coordinator")), func() {})
+	c.Admin.Refused("start it without the ticket", "recover")
+	if t.Failed() {
+		return
+	}
+	rig.Check(t, c.Coordinator.Restart())
+	c.recoverWith(c.Hosts...)
+}
+
+// Other coordinators, which have no era, would not hear it.
+func TestAnOldDiskFromTheFifthReleasesRestoreBeginsNoEra(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	join := strings.TrimSpace(c.Admin.Do("invite", "--coordinator"))
+	rig.Check(t, c.Coordinator.RestartWith("--restore", c.saveBackup()))
+	c.awaitProcesses(1)
+	onDisk := func(do func(*store.Tx)) {
+		db := rig.Must(store.Open(home.Home(c.Coordinator.Home).CoordinatorDB(), store.Migration{}))
+		rig.Check(t, db.Update(do))
+		rig.Check(t, db.Close())
+	}
+	c.returnWithOldDisk(join, func() {
+		onDisk(func(tx *store.Tx) { // that release stored none of these
+			for _, table := range []store.Table[any]{"era", "era-unproven", "history"} {
+				table.Delete(tx, "era")
+			}
+		})
+	})
+	c.Coordinator.Crash()
+	onDisk(func(tx *store.Tx) {
+		if era := replica.Era(tx); era != 0 {
+			t.Errorf("it has begun era %d", era)
+		}
+	})
+}
+
+func TestARestoreAfterARecoveryHasUsersBreakpoints(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	for _, name := range []string{"ada", "bob"} {
+		c.Invite(name, api.RoleDebug).Do("break", "counter", "main.serve", "--log", name)
+	}
+	file := c.saveBackup()
+	c.loseDisk()
+	c.recoverWith(c.Hosts...)
+	c.Invite("bob", api.RoleDebug)
+	c.Admin.Do("revoke", "bob")
+	rig.Check(t, c.Coordinator.RestartWith("--restore", file))
+	c.awaitProcesses(1)
+	if got := c.logMessages(); !slices.Equal(got, []string{"ada"}) {
+		t.Errorf("the breakpoints are %q", got)
+	}
+}
+
+func TestABackupNamesAFileThatItCannotMendAndSavesTheRest(t *testing.T) {
+	t.Parallel()
+	c := threeOn(t, 1)
+	c.takeSnapshot("damaged")
+	survivor := c.leader()
+	var copies []string
+	rig.Until(t, "the leader has its copy", func() bool {
+		copies = rig.Must(filepath.Glob(filepath.Join(home.Home(survivor.Home).Snapshots(), "*.snapshot")))
+		return len(copies) > 0
+	})
+	for _, d := range c.Coordinators {
+		d.Crash()
+	}
+	rig.Check(t, survivor.RestartInPlaceOfTicket("--alone"))
+	c.awaitProcesses(1)
+	c.Admin.Do("invite", "--user", "saved")
+	sound := rig.Must(os.ReadFile(copies[0]))
+	file := rig.Must(os.OpenFile(copies[0], os.O_WRONLY, 0))
+	defer file.Close()
+	rig.Must(file.WriteAt([]byte{^sound[len(sound)/3]}, int64(len(sound)/3)))
+
+	backup := filepath.Join(c.Dir, "backup")
+	if said := c.Admin.Do("backup", backup); !strings.Contains(said, filepath.Base(copies[0])+" is damaged") {
+		t.Errorf("it said %q", said)
+	}
+	rig.Check(t, survivor.LoseDisk())
+	rig.Check(t, survivor.RestartInPlaceOfTicket("--restore", backup))
+	c.awaitProcesses(1)
+	if !c.auditHas("debug saved") {
+		t.Error("the backup lacks the database's last change")
+	}
+}
