@@ -22,8 +22,6 @@ const (
 	StepFunction = "runtime.lullStepIn"
 	// TookFunction does nothing. A function whose argument is a message calls it once it has become that message's handler.
 	TookFunction = "runtime.lullTook"
-	// TurnEndFunction does nothing. A loop calls it as its turn on a message ends.
-	TurnEndFunction = "runtime.lullTurnEnds"
 	// PanicFunction does nothing. It is called with the value of a request's panic, as that is recovered.
 	PanicFunction = "runtime.lullHandlerPanic"
 	// ErrorFunction does nothing. It is called as a handler answers with an error. Its first argument says so in a string on its stack.

@@ -27,7 +27,7 @@ var signalPath = []string{
 // or dies, and those at which a step can end. They run with signals open.
 var ordinaryRuntime = append([]string{
 	"runtime.gopanic", "runtime.deferreturn", "runtime.fatalpanic", "runtime.Goexit", "runtime.goexit", "runtime.goexit1", "runtime.main", "runtime.Breakpoint", "runtime.breakpoint",
-	token.StepFunction, token.ReplyFunction, token.PanicFunction, token.ErrorFunction, token.TurnEndFunction,
+	token.StepFunction, token.ReplyFunction, token.PanicFunction, token.ErrorFunction,
 }, fatalRuntime...)
 
 // fatalRuntime lists those that a signal handler may call too. Once one has a trap,

@@ -30,8 +30,6 @@ type Leg struct {
 
 	// message, if it is not zero, is the request that stands for the message which the goroutine had as the step began.
 	message uint64
-	// requester is the call that waits for an answer to that message. It is zero until a loop's turn on the message has ended.
-	requester token.Link
 
 	// answering is the request whose handler the goroutine ran as the step began, if any. What proves that may be gone as it returns.
 	answering answering
@@ -94,9 +92,6 @@ func (p *Process) fromHit(hit trap.Hit, kind api.StepKind) (*Leg, hostapi.Progre
 	}
 	if chain, err := l.Request(g, false); err == nil && chain.Request.IsMessage() && chain.Request.Handler == l.goroutine {
 		l.message = chain.Inbound
-		if via := chain.Token.Via; chain.Origin == token.Remote && via != token.ViaQueue && via != token.ViaProposal {
-			l.watchTurn(chain.Token.Caller)
-		}
 	}
 	l.planWaiter(l.waiters(g)...)
 	l.scope, l.answering = l.scopeOf(g, g.Top, kind == api.StepOut), l.answeringOf(g)
@@ -150,11 +145,7 @@ func (l *Leg) take(g *Goroutine) (progress hostapi.Progress, err error) {
 	case over:
 		return l.endWithRequest(), nil
 	}
-	progress, err = l.fire(g, false)
-	if progress == hostapi.Arrived && !l.requester.IsZero() {
-		l.plan.Link, l.serving, progress = l.requester, 0, hostapi.Leaving
-	}
-	return progress, err
+	return l.fire(g, false)
 }
 
 // describe says where a goroutine is shown, if the leg ends there.

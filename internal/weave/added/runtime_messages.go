@@ -353,19 +353,6 @@ func lullMessageIn(message any) *LullMessage {
 //go:linkname lullDrop
 func lullDrop() { lullUnmarked.Take() }
 
-//go:linkname lullEndTurn
-func lullEndTurn(before *LullInbound) {
-	if getg().lull.Serving != before {
-		lullTurnEnds()
-		lullResume(before)
-	}
-}
-
-// lullTurnEnds is a place for a step's trap.
-//
-//go:noinline
-func lullTurnEnds() {}
-
 //go:linkname lullResume
 func lullResume(before *LullInbound) {
 	gp := getg()

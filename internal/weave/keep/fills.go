@@ -24,7 +24,7 @@ type fill struct {
 
 func fillsOf(info *types.Info, call *ast.CallExpr, ownPath string) (fills []fill) {
 	callee, isFunction := typeutil.Callee(info, call).(*types.Func)
-	if !isFunction || callee.Pkg() == nil || callee.Signature().Params().Len() == 0 {
+	if !isFunction || callee.Pkg() == nil || callee.Pkg().Path() == ownPath || callee.Signature().Params().Len() == 0 {
 		return nil
 	}
 	parameters := callee.Signature().Params()
@@ -44,6 +44,7 @@ func fillsOf(info *types.Info, call *ast.CallExpr, ownPath string) (fills []fill
 		} else if !f.replaces && !holds && callee.Pkg().Path() != "container/heap" {
 			continue // it may be a file or a client
 		}
+		f.replaces = f.replaces && is[*ast.Ident](f.place) // an element or a field leaves the rest as it was
 		fills = append(fills, f)
 	}
 	return fills

@@ -26,9 +26,10 @@ func (l *list) put(o order) { l.orders = append(l.orders, o) }
 func (l *list) take() order { return l.orders[0] }
 type ranked struct{ heap.Interface }
 func work(string)
+func notify(any, string) {}
 func request() (*Msg, error)
 var (
-	waiting queue; ranks ranked; text bytes.Buffer; previous order; later func(); seen sync.Map; names map[string]string
+	waiting queue; ranks ranked; text bytes.Buffer; previous order; batch [2]order; later func(); seen sync.Map; names map[string]string
 	_, _ = fmt.Sprint, os.Stderr
 )
 func consume(messages chan *Msg) {
@@ -57,6 +58,8 @@ func TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept(t *testing.T) {
 		"work(text.String())\nfmt.Fprint(&text, o.user)":                                  true,
 		"work(text.String())\njson.NewEncoder(&text).Encode(o)":                           true,
 		"work(previous.user)\njson.Unmarshal(m.Data, &previous)":                          true,
+		"json.Unmarshal(m.Data, &batch[1])\nwork(batch[0].user)":                          true,
+		"notify(&previous, o.user)\nwork(o.user)":                                         false,
 		"later()\nlater = func() { work(o.user) }":                                        true,
 		"if name, ok := names[o.user]; ok { work(name) }\nnames[o.user] = o.user":         true,
 		"if old, ok := seen.LoadOrStore(0, o); ok { work(old.(order).user) }":             true,

@@ -21,9 +21,6 @@ func lullWork() lullUnsafe.Pointer
 //go:linkname lullResume runtime.lullResume
 func lullResume(before lullUnsafe.Pointer)
 
-//go:linkname lullEndTurn runtime.lullEndTurn
-func lullEndTurn(before lullUnsafe.Pointer)
-
 //go:linkname lullTook runtime.lullTook
 func lullTook()
 
@@ -245,17 +242,17 @@ func (m *messageEditor) scope(variables []ast.Expr, head ast.Node, start token.P
 	m.noteTaken(take, variables...)
 	m.scopes++
 	before := fmt.Sprint(abi.LullWorkPrefix, m.scopes)
-	end, code := "lullEndTurn("+before+")", fmt.Sprintf("; %[1]s := lullWork(); _ = %[1]s; %[2]s; ", before, take)
+	resume, code := "lullResume("+before+")", fmt.Sprintf("; %[1]s := lullWork(); _ = %[1]s; %[2]s; ", before, take)
 	if head != nil {
 		code = m.onLineOf(head, start, code)
 	}
 	m.early = append(m.early, Edit{At: start, Text: code})
 	for _, exit := range exitsOf(list, m.Info) {
-		m.late = slices.Insert(m.late, 0, Edit{At: exit.Pos(), Text: end + "; "})
+		m.late = slices.Insert(m.late, 0, Edit{At: exit.Pos(), Text: resume + "; "})
 	}
-	m.afterBatching(list, "lullResume("+before+")")
+	m.afterBatching(list, resume)
 	if last := list[len(list)-1]; !is[*ast.BranchStmt](last) && !is[*ast.ReturnStmt](last) {
-		m.late = slices.Insert(m.late, 0, Edit{At: last.End(), Text: "; " + end})
+		m.late = slices.Insert(m.late, 0, Edit{At: last.End(), Text: "; " + resume})
 	}
 }
 
