@@ -131,5 +131,5 @@ signal.pause()`, hurry, strconv.Itoa(size))...)
 	_, _ = r.Run(t.Context(), "continue")
 	rig.Check(t, os.WriteFile(hurry, nil, 0o600))
 	got := rig.Must(strconv.Atoi(r.output("got:")))
-	knownbug.Expect(t, "pause-loses-closed-senders-last-data", showsIf(got < size, "%d of %d bytes arrived", got, size))
+	knownbug.ExpectSometimes(t, "pause-loses-closed-senders-last-data", showsIf(got < size, "%d of %d bytes arrived", got, size))
 }

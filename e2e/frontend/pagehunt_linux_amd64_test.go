@@ -164,6 +164,7 @@ func TestThePageKeepsTheUsersPlace(t *testing.T) {
 	b.shows("h1", "main.price")
 	isInPlace(7)
 	equal(t, "whether the frame has kept its number", frame() == first, false)
+	rig.Until(t, "no reading is stale", func() bool { return evaluate[bool](b, "!document.querySelector('#hit [aria-busy=true]')") })
 
 	d.fleet.Coordinator.Crash()
 	b.shows("header", "No answer")

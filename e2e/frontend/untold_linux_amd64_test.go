@@ -111,5 +111,14 @@ func TestStopThatAColleaguesStepTakesInIsToldToItsOwner(t *testing.T) {
 	undo()
 	s.Do("continue")
 	equal(t, "the price", price(), "43")
-	bob.shows("let go")
+	var hits []api.Hit
+	rig.Until(t, "his hit is listed", func() bool {
+		hits = rig.Ask[api.HitList](s.User, "hits").Hits
+		return len(hits) == 2
+	})
+	why := "let go"
+	if hits[1].Kind == api.HitCapture { // a step whose process waits 2 ms for a core runs the fleet, and then takes in no stop
+		why = "the fleet was running for a step"
+	}
+	bob.shows(hits[1].ID, why)
 }

@@ -9,7 +9,7 @@ import (
 
 // Only the agent ends a fork in time, so none is safe where running out of memory kills the service.
 func TestNoServiceDependsOnItsAgentForItsMemory(t *testing.T) {
-	pod := fitness{spare: 512 << 20, machineSpare: 64 << 30, growth: leastGrowth, mayDie: true}
+	pod := fitness{spare: 512 << 20, machineSpare: 64 << 30, growth: leastGrowth, spareTasks: 1000, mayDie: true}
 	if _, err := new(forkRoom).reserve(pod, pod.spare/8); err == nil {
 		t.Error("a fork may take an eighth of the spare memory")
 	}
