@@ -3,7 +3,7 @@
 - **Found by** a model tester of the connectors.
 - **How it showed.** In a consumer's loop, a few steps from one user's message ended in a colleague's.
 - **Cause.** A plain step follows its goroutine, and nothing compared the message before and after.
-- **Fix.** The step that leaves the message says so in its note. If a requester waits for the message's answer, the step past the end of the turn goes on there, as it does from a callback.
-  A tie also ends in the middle of a turn, at a batch, and the step must then stay. So `lull build` ends a turn with a call of its own, which the step traps.
-- **Cost.** One more trap in such a step.
-- **Test.** `checkStepPastTurn` and `checkStepToRequester` in e2e/links.
+- **Fix.** The step that leaves the message says so in its note.
+- **Open.** It does not go on in a waiting requester, as it does from a callback.
+- **Tried and undone.** `lull build` ended each turn with a call of its own, at which the step left for the requester. A model tester found that it then skipped the rest of a consumer that answers after its loop.
+- **Tests.** `checkStepPastTurn` in e2e/links. `checkStepToRequester` is expected to fail.

@@ -17,4 +17,4 @@ A sender with less time to spare than that and the scan still gives up.
 
 **Test.** `TestTheGuardActsAsAPauseBegins`, `TestTheGuardLooksOnceMoreAfterAPause` and `TestTheGuardActsAsTheClockBeginsToLoseTime`.
 
-**Left.** A closed socket has no descriptor, so its timeout cannot be changed. If its data does not fit a grown buffer, lull must end the pause, which takes about a second. With a `TCP_USER_TIMEOUT` of 200 ms and 48 MiB unsent, 10 MB arrived. `TestAnImpatientSenderThatHasClosedLosesNothingInAPause` is an expected failure.
+**Left.** A closed socket has no descriptor, so its timeout cannot be changed. If its data does not fit a grown buffer, lull must end the pause, which takes about a second. With a `TCP_USER_TIMEOUT` of 200 ms and 48 MiB unsent, 10 MB arrived. `TestAnImpatientSenderThatHasClosedLosesNothingInAPause` is an expected failure. It has shown the loss only on overloaded cores, and in none of 14 runs on free ones.
