@@ -175,3 +175,11 @@ Snapshots were also lost while readers were killed again and again. Each said so
 The load test of `e2e/links` also passed with `-stacks 1000` and seeds 41 and 42. Of its 2,000 stacks, 1,861 were whole, and a sender was killed 20 times.
 
 Not tried: Kubernetes, delay, a host's loss of pages that were not synced, the hit log's limit, upgrades, and restoring a backup.
+
+## A storm on too few cores, at f75110a8
+
+The storm of seed 42 ran once, with the tightened checks, on seven threads of a machine whose load was about 70. It had 22 faults, and no control.
+It broke `jumps` (2), `frozen` (10), `released` (2), `hits` (5 of 13,291), `times` (32), `commands` (1), `elections` (21) and `aborts` (30).
+
+The five hits were of passes about a second before their host was destroyed, where the checker excuses 750 ms. The snapshots that were let go, as far as the report shows them, said that their host was too busy.
+Some aborts were of sorters, whose way was not recorded then. The rest were not traced, so this run shows neither that the storm passes nor that it fails on enough cores.

@@ -19,7 +19,7 @@ On the same virtual machine, with other work on its other cores, a real-time thr
 ## The cause
 
 The machine halts each idle core at once, and a halted core must wait for the host to run it again. Fernhill alone then stands still for long enough to lose that lease.
-No run here had an election, so it is not proven that this one came so. Nothing of lull's came near it.
+No run here had an election, so it is not proven that this one came so.
 
 ## The decision
 

@@ -50,8 +50,9 @@ func TestAChangeOfABusyTracepointShowsNoPassTwice(t *testing.T) {
 		s.order(passes)()
 	}
 	rig.Check(t, <-changed)
+	var list struct{ Hits, Undecided []api.Hit }
 	rig.Until(t, "the passes are listed", func() bool {
-		list := rig.Ask[struct{ Hits, Undecided []api.Hit }](s.User, "hits")
+		list = rig.Ask[struct{ Hits, Undecided []api.Hit }](s.User, "hits")
 		listed := len(list.Hits)
 		for _, run := range list.Undecided { // by a host with no CPU to spare, and so never shown
 			listed += max(run.Passes, 1)
@@ -68,8 +69,10 @@ func TestAChangeOfABusyTracepointShowsNoPassTwice(t *testing.T) {
 		}
 		shown[value.Value] = true
 	}
-	if len(shown) == 0 {
-		t.Errorf("none of %d passes is shown", passes)
+	for _, hit := range list.Hits {
+		if _, err := strconv.Atoi(hit.Message); err == nil && !shown[hit.Message] || len(shown) == 0 {
+			t.Errorf("pass %q is listed, and not shown", hit.Message)
+		}
 	}
 }
 

@@ -133,7 +133,15 @@ func (s shop) hunt(b browser, with hands) {
 	b.shows("#breakpoints", "None.")
 }
 
-func TestThePageKeepsTheUsersPlace(t *testing.T) {
+func TestThePageKeepsTheUsersPlace(t *testing.T) { keepPlace(t, func(browser) {}, func(browser) {}) }
+
+func TestThePageKeepsVariablesThatItWasReadingAgain(t *testing.T) {
+	const hold = `{ const send = fetch, held = new Promise(go => { window.release = go });
+		window.fetch = async (url, options) => { if (/locals|eval|expand/.test(url)) await held; return send(url, options) } } 0`
+	keepPlace(t, func(b browser) { b.run(hold) }, func(b browser) { b.run("release()") })
+}
+
+func keepPlace(t *testing.T, beforeStep, afterCrash func(browser)) {
 	d := startDepot(t, fleettest.Config{Hosts: 1})
 	b := openBrowser(t)
 	s := d.openShop()
@@ -160,13 +168,14 @@ func TestThePageKeepsTheUsersPlace(t *testing.T) {
 	first := frame()
 	s.Do("set", "o.Quantity = 7", "--frame", first)
 	isInPlace(7)
+	beforeStep(b)
 	s.Do("stepout")
 	b.shows("h1", "main.price")
 	isInPlace(7)
 	equal(t, "whether the frame has kept its number", frame() == first, false)
-	rig.Until(t, "no reading is stale", func() bool { return evaluate[bool](b, "!document.querySelector('#hit [aria-busy=true]')") })
 
 	d.fleet.Coordinator.Crash()
+	afterCrash(b)
 	b.shows("header", "No answer")
 	rig.Check(t, d.fleet.Coordinator.Restart())
 	b.shows("header", "Running", " ended", "its coordinator") // in the page's words until the host has reported the stop that it kept

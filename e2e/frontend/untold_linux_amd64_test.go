@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -96,6 +97,19 @@ func TestContinueEndsWithItsLastBreakpoint(t *testing.T) {
 	p.shows("no breakpoint is left", "(lull) ")
 }
 
+// waitsForCores adds up how long the threads of the user's processes have been kept from running.
+func (u user) waitsForCores() (sum time.Duration) {
+	for pid := range u.running() {
+		for _, file := range rig.Must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))) {
+			var ran, waited time.Duration
+			text, _ := os.ReadFile(file) // the thread may have ended
+			_, _ = fmt.Sscan(string(text), &ran, &waited)
+			sum += waited
+		}
+	}
+	return sum
+}
+
 func TestStopThatAColleaguesStepTakesInIsToldToItsOwner(t *testing.T) {
 	s := startShop(t)
 	s.Do("break", "pricing", quoteLocation, "--times", "1")
@@ -106,18 +120,21 @@ func TestStopThatAColleaguesStepTakesInIsToldToItsOwner(t *testing.T) {
 	bob.press(fmt.Sprintf("break pricing shop.go:%d --times 1\r", quoteLine+1), "on pricing", "(lull) ")
 	bob.press("wait\r")
 	undo := rig.FillDisk(t, s.pidOf("coordinator", 0)) // so the hit is listed only after the step has been shown
+	before := s.waitsForCores()
 	s.Do("next")
+	waited := s.waitsForCores() - before
 	bob.shows("Stepped")
 	undo()
 	s.Do("continue")
 	equal(t, "the price", price(), "43")
 	var hits []api.Hit
 	rig.Until(t, "his hit is listed", func() bool {
-		hits = rig.Ask[api.HitList](s.User, "hits").Hits
+		list, _ := fleettest.Ask[api.HitList](t.Context(), s.Client, "hits") // it fails until the disk is seen to have room
+		hits = list.Hits
 		return len(hits) == 2
 	})
 	why := "let go"
-	if hits[1].Kind == api.HitCapture { // a step whose process waits 2 ms for a core runs the fleet, and then takes in no stop
+	if hits[1].Kind == api.HitCapture && waited >= 2*time.Millisecond { // a step that waits so long runs the fleet, and then takes in no stop
 		why = "the fleet was running for a step"
 	}
 	bob.shows(hits[1].ID, why)

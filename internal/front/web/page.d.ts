@@ -21,7 +21,7 @@ interface ReadOptions<Data> {
 }
 
 /** Where values are read. The slot stays the same through a step, and the moment changes whenever a value may have. */
-interface Context { slot: string; moment: string; scope: Scope }
+interface Context { slot: string; moment: string; scope: Scope; isOver?: boolean }
 
 interface Session {
   user?: User;

@@ -181,7 +181,7 @@ function request(slot, stack, start, isStepOver) {
     panel("Stack", null, stackList(frames, index, (to, isPassing) => location[isPassing ? "replace" : "assign"](here({ frame: String(to) })))),
     el("div", "",
       index !== lastRead ? panel("No frame", null, note("The request has gone on, and the end of a step is not stored.")) : frame && !frame.gap
-        ? framePanels(frame, { slot: `${slot} ${frames.length - index} ${frame.function}`, moment: readAt, scope: { hit: id, ...start, frame: index } }, index === 0 ? hit?.returned : [])
+        ? framePanels(frame, { slot: `${slot} ${frames.length - index} ${frame.function}`, moment: readAt, scope: { hit: id, ...start, frame: index }, isOver: isStepOver }, index === 0 ? hit?.returned : [])
         : panel("No frame", null, note(frame ? gapText(frame) : `This stack has no frame ${index}.`)),
       panel("Calls of this request", el("span", "faint", "those in flight"), show(tree, callTree))));
 }

@@ -114,5 +114,7 @@ export const ask = (slot, name, request, everyMs) => read(slot, request, (signal
  * @param {Omit<Methods[Name][0], keyof Scope>} more of the request
  * @returns {Reading<Methods[Name][1]>}
  */
-export const askAt = ({ slot, moment, scope }, part, name, more) =>
-  read(`${slot} ${part}`, [moment, scope, more], (signal) => call(name, /** @type {Methods[Name][0]} */ ({ ...scope, ...more }), signal));
+export function askAt({ slot, moment, scope, isOver }, part, name, more) {
+  const reading = read(`${slot} ${part}`, [moment, scope, more], (signal) => call(name, /** @type {Methods[Name][0]} */ ({ ...scope, ...more }), signal));
+  return isOver && reading.data !== undefined ? { ...reading, error: undefined } : reading; // what was last seen stays, dimmed if it is stale
+}

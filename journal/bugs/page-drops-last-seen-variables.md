@@ -1,0 +1,9 @@
+# The page dropped a step's variables if the pause ended as it read them
+
+Found by `TestThePageKeepsTheUsersPlace`, once on overloaded cores. The page said "how it was last seen", and showed errors in place of the values.
+
+**Cause.** A reading that failed for good replaced its earlier data, also at a step's end, which cannot be read again.
+
+**Fix.** There the earlier values stay, dimmed.
+
+**Test.** `TestThePageKeepsVariablesThatItWasReadingAgain` in e2e/frontend.
