@@ -17,10 +17,9 @@ func (p *Process) UnguardedSince(guarded []string) string {
 	if len(guarded) == 0 { // it has no loader
 		return ""
 	}
-	mappings, _ := tracee.Mappings(p.pid) // one that has ended has none
-	for _, m := range mappings {
+	for _, m := range p.libraryCode() {
 		name := strings.TrimSuffix(m.Path, " (deleted)")
-		if !path.IsAbs(name) || !p.isLibraryCode(m) || slices.Contains(guarded, name) || otherLibcName().MatchString(path.Base(name)) {
+		if !path.IsAbs(name) || slices.Contains(guarded, name) || otherLibcName().MatchString(path.Base(name)) {
 			continue
 		}
 		file, err := m.Open(p.pid)
@@ -33,4 +32,14 @@ func (p *Process) UnguardedSince(guarded []string) string {
 		}
 	}
 	return ""
+}
+
+// libraryCode lists the code that the process has now from other files than its program's.
+func (p *Process) libraryCode() []tracee.Mapping {
+	mappings, _ := tracee.Mappings(p.pid) // one that has ended has none
+	if !p.use() {
+		return nil
+	}
+	defer p.done()
+	return slices.DeleteFunc(mappings, func(m tracee.Mapping) bool { return !p.isLibraryCode(m) })
 }

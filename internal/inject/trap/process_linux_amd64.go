@@ -25,6 +25,7 @@ import (
 //
 // All methods are safe for concurrent use, on a running, frozen or dead process,
 // and none waits for it. After Close they act as if it had exited with no hits.
+// Those that take a Tracee are the exception: call them before anyone else has the Process.
 type Process struct {
 	pid             int
 	unguarded       string      // see Unguarded
