@@ -179,7 +179,7 @@ func keepPlace(t *testing.T, beforeStep, afterCrash func(browser)) {
 	b.shows("header", "No answer")
 	rig.Check(t, d.fleet.Coordinator.Restart())
 	b.shows("header", "Running", " ended", "its coordinator") // in the page's words until the host has reported the stop that it kept
-	b.shows("#hit", "how it was last seen")
+	b.shows("#hit", "how it was last seen", "Dimmed values were read earlier")
 	isInPlace(7)
 	equal(t, "the price", price(), "43")
 

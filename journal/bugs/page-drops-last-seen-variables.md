@@ -4,6 +4,6 @@ Found by `TestThePageKeepsTheUsersPlace`, once on overloaded cores. The page sai
 
 **Cause.** A reading that failed for good replaced its earlier data, also at a step's end, which cannot be read again.
 
-**Fix.** There the earlier values stay, dimmed.
+**Fix.** There the earlier values stay, dimmed. At first nothing said that they may be from before the step, as a model reviewer pointed out. Now a line above them does.
 
 **Test.** `TestThePageKeepsVariablesThatItWasReadingAgain` in e2e/frontend.

@@ -195,6 +195,8 @@ function framePanels(frame, context, returned = []) {
     panel([`${position(frame)} in ${process}`, frame.line_inferred && inferredMark("line inferred")], el("a", { href: link("code", group, { file, line }) }, "Open in Code"),
       sourceFile(sum ?? process, { hit: context.scope.hit, process, file, sum },
         { line, hint: "Set a breakpoint here", pick: (n) => location.assign(link("code", group, { file, line: n, set: 1 })) })),
-    panel("Variables", null, el("div", { id: "variables" }, locals(context, frame.function, returned), expressions(context))),
+    panel("Variables", null, el("div", { id: "variables" },
+      context.isOver && el("p", "warning", "Dimmed values were read earlier, and may have changed before this line."),
+      locals(context, frame.function, returned), expressions(context))),
   ];
 }
