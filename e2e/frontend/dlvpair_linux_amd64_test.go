@@ -51,29 +51,34 @@ func TestAChangeOfABusyTracepointShowsNoPassTwice(t *testing.T) {
 	}
 	rig.Check(t, <-changed)
 	var list struct{ Hits, Undecided []api.Hit }
-	rig.Until(t, "the passes are listed", func() bool {
+	skipped := func() (sum int) { // by a host with no CPU to spare, and so never shown
 		list = rig.Ask[struct{ Hits, Undecided []api.Hit }](s.User, "hits")
-		listed := len(list.Hits)
-		for _, run := range list.Undecided { // by a host with no CPU to spare, and so never shown
-			listed += max(run.Passes, 1)
+		for _, run := range list.Undecided {
+			sum += max(run.Passes, 1)
 		}
-		return listed >= passes
+		return sum
+	}
+	rig.Until(t, "the passes are listed", func() bool {
+		unshown := skipped()
+		return len(list.Hits)+unshown >= passes
 	})
 	last := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{FunctionName: "main.price"})) // a stop comes after all traces
 	s.order(passes)
-	shown := map[string]bool{}
+	shown, traces := map[string]bool{}, 0
 	for at := d.continueOnce(); at.Breakpoint.ID != last.ID; at = d.continueOnce() {
 		value := at.BreakpointInfo.Variables[0]
 		if _, err := strconv.Atoi(value.Value); err == nil && shown[value.Value] { // a pass that was not read has no number
 			t.Errorf("pass %s is shown twice", value.Value)
 		}
 		shown[value.Value] = true
+		traces++
 	}
 	for _, hit := range list.Hits {
 		if _, err := strconv.Atoi(hit.Message); err == nil && !shown[hit.Message] || len(shown) == 0 {
 			t.Errorf("pass %q is listed, and not shown", hit.Message)
 		}
 	}
+	rig.Until(t, "each pass is shown, or listed as skipped", func() bool { return traces+skipped() >= passes })
 }
 
 func TestADelvesHaltLeavesTheOthersStopAlone(t *testing.T) {

@@ -110,12 +110,23 @@ func (u user) waitsForCores() (sum time.Duration) {
 	return sum
 }
 
+// Each round must tell him the truth, and one must be of a stop that was let go.
 func TestStopThatAColleaguesStepTakesInIsToldToItsOwner(t *testing.T) {
 	s := startShop(t)
+	for round := 1; round <= 100; round++ {
+		if s.stepOverColleaguesStop(t, round) != api.HitCapture {
+			t.Log("it took", round, "rounds")
+			return
+		}
+	}
+	t.Error("no step took in the stop")
+}
+
+func (s shop) stepOverColleaguesStop(t *testing.T, round int) api.HitKind {
 	s.Do("break", "pricing", quoteLocation, "--times", "1")
 	price := s.order(6)
 	s.Do("wait")
-	bob := s.invite("bob", "debug").openPrompt()
+	bob := s.invite(fmt.Sprint("bob", round), "debug").openPrompt()
 	defer bob.kill()
 	bob.press(fmt.Sprintf("break pricing shop.go:%d --times 1\r", quoteLine+1), "on pricing", "(lull) ")
 	bob.press("wait\r")
@@ -131,11 +142,12 @@ func TestStopThatAColleaguesStepTakesInIsToldToItsOwner(t *testing.T) {
 	rig.Until(t, "his hit is listed", func() bool {
 		list, _ := fleettest.Ask[api.HitList](t.Context(), s.Client, "hits") // it fails until the disk is seen to have room
 		hits = list.Hits
-		return len(hits) == 2
+		return len(hits) == 2*round
 	})
-	why := "let go"
-	if hits[1].Kind == api.HitCapture && waited >= 2*time.Millisecond { // a step that waits so long runs the fleet, and then takes in no stop
+	his, why := hits[len(hits)-1], "let go"
+	if his.Kind == api.HitCapture && waited >= 2*time.Millisecond { // a step that waits so long runs the fleet, and then takes in no stop
 		why = "the fleet was running for a step"
 	}
-	bob.shows(hits[1].ID, why)
+	bob.shows(his.ID, why)
+	return his.Kind
 }
