@@ -3,6 +3,8 @@
 package links
 
 import (
+	"strings"
+
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 )
@@ -22,5 +24,22 @@ func checkReplacedStatus(f *tiesFleet) {
 		f.Admin.Do("continue")
 		cached()
 		failed()
+	}
+}
+
+// The only failure comes last, so a hit for any other request would be listed before it.
+func checkIndirectlyReplacedStatus(f *tiesFleet) {
+	f.Admin.Do("break", "ties", "error", "--log", "failed: {path}")
+	for _, way := range []string{"closure-fails", "closure-mends", "closures", "method", "returned", "pointer", "header"} {
+		f.post("/fast/indirect/" + way)()
+	}
+	f.post("/fast/last")()
+	var hits string
+	rig.Until(f.t, "the failure is listed", func() bool {
+		hits = f.Admin.Do("hits")
+		return strings.Contains(hits, "/fast/last")
+	})
+	if strings.Contains(hits, "/fast/indirect") {
+		f.t.Errorf("requests that were answered 200 are listed:\n%s", hits)
 	}
 }

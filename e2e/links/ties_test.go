@@ -38,6 +38,7 @@ func TestTies(t *testing.T) {
 		"ended-jobs": checkEndedJobs, "waiter": checkWaiter, "reused": checkReusedGoroutine, "others-job": checkOthersJob,
 		"reach": checkReach, "stack": checkClearedStack, "failures": checkFailures, "older-request": checkOlderRequest,
 		"streamed": checkStreamedBody, "turn": checkStepPastTurn, "replaced": checkReplacedStatus, "captured-job": checkCaptureOfOthersJob,
+		"replaced-indirectly": checkIndirectlyReplacedStatus,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f.t, f.Admin.T, f.client = t, t, &http.Client{Transport: new(http.Transport), Timeout: rig.Patience}

@@ -31,6 +31,11 @@ var statusSetter = regexp.MustCompile(`fasthttp\.(RequestCtx|Response|ResponseHe
 
 // answerer edits a function that may set a status after another.
 func (m *messageEditor) answerer(head ast.Node, body *ast.BlockStmt) {
+	const enter = "defer lullLeaveAnswerer(lullEnterAnswerer()); "
+	if m.hidesAnswers(body) {
+		m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, enter+"lullMayAnswerLater(true); ")})
+		return
+	}
 	isFollowed := map[ast.Stmt]bool{}
 	m.findAnswers(body.List, false, isFollowed)
 	var edits []Edit
@@ -44,9 +49,49 @@ func (m *messageEditor) answerer(head ast.Node, body *ast.BlockStmt) {
 		}
 	})
 	if isNeeded {
-		m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, "defer lullLeaveAnswerer(lullEnterAnswerer()); ")})
+		m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, enter)})
 		m.late = append(m.late, edits...)
 	}
+}
+
+// hidesAnswers reports whether a function comes by a closure or a pointer through which any of its calls could set a status.
+func (m *messageEditor) hidesAnswers(body *ast.BlockStmt) (hides bool) {
+	isSeen := map[ast.Node]bool{} // what findAnswers and the deferred calls account for
+	ast.Inspect(body, func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.DeferStmt:
+			isSeen[node.Call.Fun] = true
+		case *ast.CallExpr:
+			if !is[*ast.FuncLit](node.Fun) {
+				isSeen[node.Fun] = true
+			}
+			for _, argument := range node.Args {
+				isSeen[argument] = m.isServersResponse(argument)
+			}
+			hides = hides || leadsToStatus(m.TypeOf(node)) && m.mayAnswer(node)
+		case *ast.FuncLit:
+			isHandler := slices.ContainsFunc(node.Type.Params.List, func(f *ast.Field) bool { return hasRequestCtx(m.TypeOf(f.Type)) })
+			hides = hides || !isSeen[node] && !isHandler && m.countAnswers(node, true) > 0
+			return false
+		case *ast.UnaryExpr:
+			hides = hides || !isSeen[node] && m.isServersResponse(node)
+		case *ast.SelectorExpr: // a method that is not called here
+			hides = hides || !isSeen[node] && is[*types.Func](m.Uses[node.Sel]) && m.mayAnswer(&ast.CallExpr{Fun: node})
+		}
+		return !hides
+	})
+	return hides
+}
+
+// leadsToStatus reports whether a call's result, or one of its results, is a function or a part of a response.
+func leadsToStatus(typ types.Type) bool {
+	if results, ok := typ.(*types.Tuple); ok {
+		return slices.ContainsFunc(slices.Collect(results.Variables()), func(v *types.Var) bool { return leadsToStatus(v.Type()) })
+	}
+	if pointer, ok := types.Unalias(typ).(*types.Pointer); ok {
+		return isNamed(pointer.Elem(), fasthttp, "Response") || isNamed(pointer.Elem(), fasthttp, "ResponseHeader")
+	}
+	return isKnown(typ) && is[*types.Signature](typ.Underlying())
 }
 
 // findAnswers notes for each statement that may set a status whether another may follow it. It reports whether any may come from the start of the list on.
@@ -100,13 +145,16 @@ func (m *messageEditor) mayAnswer(call *ast.CallExpr) bool {
 	return slices.ContainsFunc(call.Args, func(e ast.Expr) bool { return hasRequestCtx(m.TypeOf(e)) || m.isServersResponse(e) })
 }
 
-// isServersResponse reports whether an expression is &ctx.Response.
+// isServersResponse reports whether an expression is &ctx.Response or &ctx.Response.Header.
 func (m *messageEditor) isServersResponse(e ast.Expr) bool {
 	address, ok := e.(*ast.UnaryExpr)
 	if !ok {
 		return false
 	}
 	field, ok := address.X.(*ast.SelectorExpr)
+	if ok && field.Sel.Name == "Header" {
+		field, ok = field.X.(*ast.SelectorExpr)
+	}
 	return ok && field.Sel.Name == "Response" && hasRequestCtx(m.TypeOf(field.X))
 }
 
