@@ -6,5 +6,6 @@
   Any call's token likewise counts towards the limit on headers of an HTTP/1.1 server without hooks, which announces none.
 - **Cause.** The token has to be in the stored message for the consumer to know its tag. The sender asks its own broker for limits, and none of these is known there.
 - **Tried.** Only followed requests' messages have a token, and only [where the broker has room](../links.md#harmless-tokens). That ended the harm to all other requests.
-  Raising a pull's limit would deliver messages that the program had ruled out. Carrying tokens outside the broker would end the bug, and is not built.
+  A hook that raised a pull's limit by 56 bytes got the tagged message through. But a pull of 1,000 bytes then also got an untagged message of 980, which the plain build's did not, so it was not kept.
+  The server counts a message's subject, headers and body, and a pull cannot know which messages have a token. Carrying tokens outside the broker would end the bug, and is not built.
 - **Test.** `pullAtLimit` of testdata/links/alike, with a tag.

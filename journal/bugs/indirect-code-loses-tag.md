@@ -1,13 +1,25 @@
 # Some indirect code loses a message's tag
 
-Not fixed. Found by a model tester of the fixes for [kept jobs](kept-job-gets-next-senders-tag.md) and [a deadlock](publish-deadlocks-on-own-context.md), which brought it. `--mine` then lists nothing beyond that point.
+Partly fixed. Found by a model tester of the fixes for [kept jobs](kept-job-gets-next-senders-tag.md) and [a deadlock](publish-deadlocks-on-own-context.md), which brought it. `--mine` then lists nothing beyond that point.
 
-| Where | Cause |
-|---|---|
-| A consumer passes an address as an interface to another package, or looks a key up through an interface | The first is taken for a write, and the second for reading kept data. The package's own functions are now left out, which mended four of seven shapes. |
-| A worker publishes through a decorator, or a function value | Only a function that itself calls the library gives it its context. |
-| A worker's context is two of the program's own, or forwards `Value` | The hook no longer calls that method, and follows only some fields. |
+## Fixed
 
-**Considered.** Undoing those fixes. A deadlock and a wrong sender are worse.
+| Where | Cause | Fix |
+|---|---|---|
+| A worker publishes through a decorator, or a function value | Only a function that itself called the library gave it its context. | A function that sends nothing but its own argument has the context of the sender that calls it. One that sends or swaps in kept data has none. |
+| A worker's context is two of the program's own, or keeps its parent as an interface of the program's | Behind a field that may change, the hook trusted no type, and looked for each parent at its context's start. | It uses the types as hints. It checks each address before it reads there, and takes only a sealed request. |
+| A consumer passes an address as an interface to its own package | That was taken for a write. | The function's own code decides. |
 
-**Test.** `TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept`, for the part that is mended.
+**Cost.** Such a decorator, and a function with a context that calls one, has a deferred call. While any request is followed, a context of the program's own is walked twice. Not measured.
+
+**Tests.** `TestARequestsOwnMessagesHaveItsTagHoweverTheyAreSent` in internal/weave, and `TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept` in internal/weave/keep.
+
+## Open
+
+| Where | Cause | Tried |
+|---|---|---|
+| A consumer passes an address as an interface to another package, with its message's data | That is taken for a write. | Counting only writers that are known by name kept the tag. But a page that a template had filled in an earlier turn then passed for the current message's. A wrong sender is worse. |
+| A consumer looks up what it has kept through a method | The method's result is taken for any message's data, whatever its key. | Nothing yet. |
+| A context's `Value` asks a context in another struct that it points to | Only that method says which pointer leads to its parent, and to call it can deadlock. | Nothing yet. Following every pointer would also reach other requests' contexts. |
+
+**Tests.** `TestATurnThatKeepsNoOthersDataStaysWithItsMessage`, and the way `parent-in-job` of testdata/links/senders, are expected to fail.

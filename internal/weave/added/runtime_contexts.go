@@ -7,6 +7,7 @@ package runtime
 import (
 	"internal/abi"
 	"internal/goarch"
+	"internal/runtime/atomic"
 	"unsafe"
 )
 
@@ -54,10 +55,19 @@ func (s *lullSearch) add(in *LullInbound) {
 	s.found, s.several = in, s.several || s.found != nil && s.found != in
 }
 
-// mayBeParent is also true of an embedded interface of the program's own, which may extend context.Context.
+// mayBeParent is also true of an interface of the program's own, which may extend context.Context.
 func (s *lullSearch) mayBeParent(field *abi.StructField) bool {
-	return field.Typ == lullHTTPRequest.contextType ||
-		s.findsValues && field.Embedded() && field.Typ.Kind() == abi.Interface && len(field.Typ.InterfaceType().Methods) > 0
+	if field.Typ == lullHTTPRequest.contextType {
+		return true
+	}
+	if s.findsValues && field.Typ.Kind() == abi.Interface {
+		for _, method := range field.Typ.InterfaceType().Methods {
+			if field.Embedded() || toRType(field.Typ).nameOff(method.Name).Name() == "Deadline" {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // inServers reports whether a struct is the context that a server gave its handler, and takes the request from it.
@@ -96,6 +106,9 @@ func (s *lullSearch) inValue(t *abi.Type, at unsafe.Pointer, fixed bool) {
 	if s.left--; s.left < 0 || at == nil || t.Kind() != abi.Struct || !t.Pointers() || s.findsValues && s.inServers(t, at) {
 		return
 	}
+	if own := &getg().stack; own.lo <= uintptr(at) && uintptr(at) < own.hi { // no other goroutine can reach it
+		fixed = true
+	}
 	for _, field := range t.StructType().Fields {
 		switch value := add(at, field.Offset); {
 		case field.Typ == lullHTTPRequest.typ:
@@ -120,6 +133,11 @@ func (s *lullSearch) inChanging(context unsafe.Pointer) {
 		seal, request   uintptr // a LullCarrier
 	}
 	at := *(*uintptr)(add(context, goarch.PtrSize))
+	if left := s.left; s.findsValues {
+		s.left = LullMaxContextDepth // a count of its own, since a context may be its own ancestor
+		s.inUnsureInterface(*(*uintptr)(context), at)
+		s.left = left
+	}
 	for range LullMaxContextDepth {
 		span := spanOfHeap(at)
 		if span == nil || at%goarch.PtrSize != 0 || at+unsafe.Sizeof(node{}) > span.base()+span.npages*pageSize {
@@ -132,4 +150,79 @@ func (s *lullSearch) inChanging(context unsafe.Pointer) {
 		}
 		at = n.parent
 	}
+}
+
+// inUnsureInterface finds the parents that are not at a context's start. A type is only a hint of where to look,
+// so it makes no pointer of what it reads, and takes only a sealed request.
+func (s *lullSearch) inUnsureInterface(methods, data uintptr) {
+	if !lullIsItab(methods) {
+		return
+	}
+	t := (*itab)(unsafe.Pointer(methods)).Type
+	for t.IsDirectIface() && t.Kind() == abi.Struct { // the data is the struct's one pointer
+		field := &t.StructType().Fields[0]
+		if t = field.Typ; !field.Embedded() && t != lullHTTPRequest.typ {
+			return
+		}
+	}
+	s.inUnsure(t, data)
+}
+
+// inUnsure takes the address of a struct, with its type or that of a pointer to it.
+func (s *lullSearch) inUnsure(t *abi.Type, at uintptr) {
+	if t.Kind() == abi.Pointer {
+		t = t.Elem()
+	}
+	if s.left--; s.left < 0 || at == 0 || t.Kind() != abi.Struct || !t.Pointers() {
+		return
+	}
+	for _, field := range t.StructType().Fields {
+		if field.Typ == abi.TypeFor[LullCarrier]() {
+			seal, request := lullPeek(at+field.Offset), lullPeek(at+field.Offset+goarch.PtrSize)
+			if request != 0 && seal == request^LullSeal {
+				s.add((*LullInbound)(unsafe.Pointer(request)))
+			}
+			return
+		}
+	}
+	for _, field := range t.StructType().Fields {
+		switch value := at + field.Offset; {
+		case s.mayBeParent(&field):
+			s.inUnsureInterface(lullPeek(value), lullPeek(value+goarch.PtrSize))
+		case field.Typ == lullHTTPRequest.typ, field.Embedded() && field.Typ.Kind() == abi.Pointer:
+			s.inUnsure(field.Typ, lullPeek(value))
+		case field.Embedded():
+			s.inUnsure(field.Typ, value)
+		}
+	}
+}
+
+// lullPeek returns a word of the heap, or zero for any other address.
+func lullPeek(at uintptr) uintptr {
+	if at%goarch.PtrSize != 0 || spanOfHeap(at) == nil {
+		return 0
+	}
+	return *(*uintptr)(unsafe.Pointer(at))
+}
+
+// lullKnownItabs spares most searches of the runtime's table.
+var lullKnownItabs [61]atomic.Uintptr
+
+// lullIsItab reports whether a word can be the first of an interface. It reads nothing at that address.
+func lullIsItab(word uintptr) bool {
+	if word == 0 {
+		return false
+	}
+	known := &lullKnownItabs[word%uintptr(len(lullKnownItabs))]
+	if known.Load() == word {
+		return true
+	}
+	table := (*itabTableType)(atomic.Loadp(unsafe.Pointer(&itabTable)))
+	for _, entry := range unsafe.Slice(&table.entries[0], table.size) {
+		if uintptr(unsafe.Pointer(entry)) == word {
+			known.Store(word)
+			return true
+		}
+	}
+	return false
 }

@@ -1,6 +1,7 @@
 package keep
 
 import (
+	"fmt"
 	"go/ast"
 	"go/importer"
 	"go/parser"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 )
 
@@ -16,7 +18,7 @@ var standard = importer.Default()
 // editsOfTurn returns the text that is added to a package whose consumer has this turn.
 func editsOfTurn(t *testing.T, turn string) string {
 	const start = `package p
-import ("bytes"; "container/heap"; "encoding/json"; "fmt"; "os"; "sync")
+import ("bytes"; "container/heap"; "encoding/json"; "fmt"; "net/http"; "os"; "sync"; "text/template")
 type Msg struct{ Data []byte }
 func (*Msg) LullMessage() {}
 type order struct{ user string }
@@ -25,11 +27,20 @@ type list struct{ orders []order }
 func (l *list) put(o order) { l.orders = append(l.orders, o) }
 func (l *list) take() order { return l.orders[0] }
 type ranked struct{ heap.Interface }
+type site struct{ name string }
+func (s *site) ServeHTTP(http.ResponseWriter, *http.Request) {}
+type page struct{ text string }
+func (p *page) Write(b []byte) (int, error) { p.text += string(b); return len(b), nil }
+type ledger interface{ get(string) order; set(string, order) }
+type table struct{ last map[string]order }
+func (t *table) get(user string) order { return t.last[user] }
+func (t *table) set(user string, o order) { t.last[user] = o }
 func work(string)
 func notify(any, string) {}
 func request() (*Msg, error)
 var (
 	waiting queue; ranks ranked; text bytes.Buffer; previous order; batch [2]order; later func(); seen sync.Map; names map[string]string
+	shop site; orders ledger; report page; layout *template.Template
 	_, _ = fmt.Sprint, os.Stderr
 )
 func consume(messages chan *Msg) {
@@ -60,6 +71,7 @@ func TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept(t *testing.T) {
 		"work(previous.user)\njson.Unmarshal(m.Data, &previous)":                          true,
 		"json.Unmarshal(m.Data, &batch[1])\nwork(batch[0].user)":                          true,
 		"notify(&previous, o.user)\nwork(o.user)":                                         false,
+		"work(report.text)\nlayout.Execute(&report, o)":                                   true,
 		"later()\nlater = func() { work(o.user) }":                                        true,
 		"if name, ok := names[o.user]; ok { work(name) }\nnames[o.user] = o.user":         true,
 		"if old, ok := seen.LoadOrStore(0, o); ok { work(old.(order).user) }":             true,
@@ -75,6 +87,19 @@ func TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept(t *testing.T) {
 		if added := editsOfTurn(t, turn); strings.Contains(added, "lullDrop()") != ends {
 			t.Errorf("%q: want ends=%v, got %s", turn, ends, added)
 		}
+	}
+}
+
+func TestATurnThatKeepsNoOthersDataStaysWithItsMessage(t *testing.T) {
+	for _, turn := range []string{
+		"http.Handle(o.user, &shop)\nwork(shop.name)",
+		"work(orders.get(o.user).user)\norders.set(o.user, o)",
+	} {
+		var lost error
+		if strings.Contains(editsOfTurn(t, turn), "lullDrop()") {
+			lost = fmt.Errorf("%q ends the work on its message", turn)
+		}
+		knownbug.Expect(t, "indirect-code-loses-tag", lost)
 	}
 }
 

@@ -23,10 +23,7 @@ func useNATS(ctx context.Context, url string) {
 		return m
 	}
 	awaitLimits(ctx, flush, receive)
-	for _, way := range []struct {
-		name string
-		send func(context.Context) error
-	}{
+	for _, way := range append([]way{
 		{"plain", publish},
 		{"own-context", func(ctx context.Context) error { return publish(&noisyContext{Context: ctx}) }},
 		{"given-own-context", requestWithOwnContext},
@@ -38,12 +35,13 @@ func useNATS(ctx context.Context, url string) {
 		{"outbox", func(ctx context.Context) error { return publishBy(ctx, outbox{}) }},
 		{"flush", publishAndFlush},
 		{"deferred-for-nobody", deferForNobody},
-	} {
+	}, indirectWays...) {
 		sent := make(chan error)
 		go func() { sent <- way.send(ctx) }()
 		show(way.name, receive())
 		check(<-sent)
 	}
+	showAllocations(ctx)
 }
 
 // A noisyContext has a Value that neither the program nor the library calls. Another might take a lock there.
