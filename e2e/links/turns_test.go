@@ -3,6 +3,7 @@
 package links
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -43,7 +44,9 @@ func checkCaptureOfOthersJob(f *tiesFleet) {
 		hits = rig.Must(api.GetHits.Call(f.t.Context(), f.Admin.API(), api.HitsRequest{Breakpoint: id})).Hits
 		return len(hits) == 2
 	})
-	frames := rig.Ask[api.Stack](f.Admin, "stack", "--hit", hits[0].ID).Frames
+	// Captures are listed in any order, but an ID ends in the number of its process's pass.
+	first := slices.MinFunc(hits, func(a, b api.Hit) int { return cmp.Or(len(a.ID)-len(b.ID), cmp.Compare(a.ID, b.ID)) })
+	frames := rig.Ask[api.Stack](f.Admin, "stack", "--hit", first.ID).Frames
 	if slices.ContainsFunc(frames, func(frame api.Frame) bool { return frame.Hop > 0 && frame.Gap == "" && !frame.Unproven }) {
 		f.t.Errorf("the handler's caller is proven for another's job:%s", describe(frames))
 	}
