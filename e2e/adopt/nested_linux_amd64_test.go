@@ -2,12 +2,11 @@ package adopt
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"lull.example/lull/e2e/rig"
-	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -17,9 +16,9 @@ func TestACommandThatIsLullRunItselfStarts(t *testing.T) {
 	defer cancel()
 	run := f.Hosts[0].Command(ctx, "run", "--group", "app", "--", rig.Lull(), "run", "--group", "app", "--", "true")
 	run.Cancel = func() error { return run.Process.Kill() }
-	err := run.Run()
-	if err != nil {
-		err = fmt.Errorf("`true` had not run after 5 s: %w", err)
+	if err := run.Run(); err != nil {
+		t.Fatalf("`true` had not run after 5 s: %v", err)
 	}
-	knownbug.Expect(t, "nested-run-hangs", err)
+	rig.Must(f.Hosts[0].Launch("outer", "outer", rig.Lull(), "run", "--group", "inner", "--", "sleep", "1000"))
+	rig.Must(f.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == 1 && s.Processes[0].Group == "inner" }))
 }

@@ -1,7 +1,10 @@
 package snapshots
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -97,5 +100,31 @@ func TestASnapshotWhoseLeaderIsLostAtOnceIsStoredOrTakenAgain(t *testing.T) {
 		has(t, a.ask(7)(), "24c7")
 		hit = awaitStored(u, awaitHit(u, hit.Breakpoint, 1))
 	}
+	equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"c7"`)
+}
+
+// A node is drained in this order.
+func TestAnAgentThatIsStoppedAfterItsServicesSendsTheirSnapshot(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u := a.Admin
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot", "--times", "2")
+	killReader := a.haltReader()
+	has(t, a.ask(7)(), "24c7")
+	hit := awaitHits(u, b.ID)[0]
+	fleettest.Stop(a.processes...)
+	for _, host := range a.Hosts {
+		rig.Check(t, host.Signal(syscall.SIGTERM))
+	}
+	for _, name := range []string{"h1", "h2"} {
+		rig.Until(t, name+" waits, or has left", func() bool {
+			return strings.Contains(string(rig.Must(os.ReadFile(filepath.Join(a.Dir, name+".log")))), "snapshots to be stored") ||
+				len(rig.Must(a.Status(t.Context())).Hosts) < 2
+		})
+	}
+	killReader()
+	rig.Must(a.Until(t.Context(), func(s api.Status) bool { return len(s.Hosts) == 0 }))
+	equal(t, "its note", awaitStored(u, hit).Note, "")
+	equal(t, "its own value", u.Print("main.role", "--hit", hit.ID), `"router"`)
 	equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"c7"`)
 }

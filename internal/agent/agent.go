@@ -264,6 +264,8 @@ func (a *agent) signOff(cause error) {
 	patience := session.LeavePatience
 	if errors.Is(cause, ErrAbandoned) { // the next agent waits for this one to end
 		patience = time.Second
+	} else {
+		a.awaitSnapshots()
 	}
 	leaving, giveUp := context.WithDeadline(a.ctx, a.uplink.LastHeard().Add(patience))
 	defer giveUp()

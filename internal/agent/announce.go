@@ -95,6 +95,8 @@ func (a *hitService) stopFor(p *visit, limit time.Duration) error {
 
 // listSnapshot lists a hit once its snapshot can be read, or says why it has none. It lists the hit again once that is safe or lost.
 func (a *hitService) listSnapshot(p *visit) {
+	a.storing.Add(1)
+	defer a.storing.Add(-1)
 	p.record.Kind = api.HitSnapshot
 	done := p.yieldWhileSlow("its snapshot")
 	record := a.withOutcome(p.record, hostapi.AwaitSnapshot)
@@ -102,7 +104,9 @@ func (a *hitService) listSnapshot(p *visit) {
 	p.record = record
 	a.list(p)
 	if record.Storing {
+		a.storing.Add(1)
 		go func(listed hostapi.HitRecord) {
+			defer a.storing.Add(-1)
 			_ = a.outbox.AddAndWait(a.ctx, a.withOutcome(listed, hostapi.AwaitStored)) // it fails only as the agent ends
 		}(p.record)
 	}

@@ -27,6 +27,7 @@ type hitService struct {
 	scanning    sync.Mutex   // one reader of the rings at a time
 	listingRuns sync.Mutex   // so that no run is forgotten on its way to the outbox
 	lastHits    atomic.Int64 // when a ring last had hits, in real time
+	storing     atomic.Int32 // above 0 while a snapshot's outcome has yet to be listed
 	copies      *lend.Copies
 	glanceTime  timeShare
 	delays      delay.Ledger[hostapi.Work]

@@ -14,6 +14,27 @@ import (
 // handOverPatience is how long a host that leaves waits for passes that do not move.
 const handOverPatience = 2 * time.Second
 
+// StoringPatience is how long a host that leaves waits for its snapshots. It must still leave within the 30 s that Kubernetes gives a pod.
+const StoringPatience = 20 * time.Second
+
+// awaitSnapshots waits for the snapshots that need this host, since their copies end with the agent. A coordinator that is lost fetches none.
+func (a *agent) awaitSnapshots() {
+	const period = 10 * time.Millisecond
+	isNeeded := func() bool { return a.uplink.Connected() && (a.keeping.HasCopies() || a.hits.storing.Load() > 0) }
+	if !isNeeded() {
+		return
+	}
+	slog.Info("waiting for this host's snapshots to be stored")
+	ctx, cancel := context.WithTimeout(a.ctx, StoringPatience)
+	defer cancel()
+	for ; isNeeded(); notify.Sleep(ctx, period) {
+		if ctx.Err() != nil {
+			slog.Warn("this host leaves before all of its snapshots are stored")
+			return
+		}
+	}
+}
+
 // HandOver has the passes that still wait read and counted, since the host may never return. The rest are listed as undecided.
 func (a sessionHost) HandOver(ctx context.Context) {
 	for ctx.Err() == nil && !a.hits.hasGivenUp {

@@ -21,7 +21,7 @@ import (
 const grace = 5 * time.Second
 
 // daemonGrace outlasts the time that a watchdog gives its agent to hand over its hits and leave.
-const daemonGrace = 2*grace + agent.FrozenPatience + session.LeavePatience
+const daemonGrace = 2*grace + agent.FrozenPatience + agent.StoringPatience + session.LeavePatience
 
 // endAll sends SIGTERM to each process group that find returns, and SIGKILL once they have had patience by the stopwatch.
 // It reports whether they are gone, before they have outlasted SIGKILL by grace.

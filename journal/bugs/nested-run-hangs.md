@@ -1,7 +1,10 @@
-# `lull run` hangs if its command is `lull run`
+# `lull run` hung if its command was `lull run`
 
-Open. Found by a model tester of the agent. The inner one waits for good, and is listed as a member. With `env` between the two it works.
+Found by a model tester of the agent. The inner one waited for good, and was listed as a member. With `env` between the two it worked.
 
-**Cause.** Not traced. A lull that a member runs is left alone, but one that is a service's own command is enrolled, and its exec is hooked. No fix has been tried.
+**Cause.** A lull that a member ran was left alone, but one that was a service's own command was enrolled, and got the stubs of a Go program.
+The agent knows a thread that waits for its exec by its full signal mask, and those stubs let no thread block SIGTRAP.
 
-**Test.** `TestACommandThatIsLullRunItselfStarts` in e2e/adopt is expected to fail.
+**Fix.** lull's own command is never a member, whoever runs it. The inner `lull run` names the service's group.
+
+**Test.** `TestACommandThatIsLullRunItselfStarts` in e2e/adopt.

@@ -47,6 +47,7 @@ type Copies struct {
 	slowForks slowForks
 	storing   pace
 	ledSince  atomic.Int64 // as in the last welcome
+	isAsked   atomic.Bool  // that leader has asked for a copy, so the leases are not an earlier one's
 
 	mu    sync.Mutex
 	bases map[baseKey]*base
@@ -157,6 +158,7 @@ func (a *Copies) Dump(ctx context.Context, request hostapi.DumpRequest) (hostapi
 }
 
 func (a *Copies) dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
+	a.isAsked.Store(true)
 	a.leases.serve(request.Taker)
 	if request.IsGlanced {
 		return a.dumpGlanced(ctx, request)

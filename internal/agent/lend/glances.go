@@ -159,6 +159,7 @@ func (t *glances) dropAll() {
 // FollowLeader ends the forks that were made for an earlier leader, since the new one knows of none.
 func (a *Copies) FollowLeader(ledSince int64) {
 	if a.ledSince.Swap(ledSince) != ledSince {
+		a.isAsked.Store(false)
 		a.glances.dropAll()
 	}
 }

@@ -92,3 +92,13 @@ func (a *Copies) DropDump(_ context.Context, name string) (api.None, error) {
 	a.leases.drop(name)
 	return api.None{}, nil
 }
+
+// HasCopies reports whether a copy or a fork has yet to be fetched.
+func (a *Copies) HasCopies() bool {
+	a.glances.mu.Lock()
+	forks := len(a.glances.byName) // first, since a fork becomes a copy
+	a.glances.mu.Unlock()
+	a.leases.mu.Lock()
+	defer a.leases.mu.Unlock()
+	return forks > 0 || len(a.leases.byName) > 0 && a.isAsked.Load()
+}

@@ -227,5 +227,7 @@ func (k launchHooks) Started(p launch.Process) {
 		m.Starting.Store(false)
 		m.Awaited.Store(false)
 		k.config.Pauses.Started(m.PID)
+	} else {
+		k.admitted.Delete(p.ID)
 	}
 }

@@ -80,7 +80,7 @@ func watchOne(ctx context.Context, config Config, held members.HeldFiles, probes
 	// In a session of its own, Ctrl-Z cannot stop the agent while it has processes frozen.
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
-	child.WaitDelay = 5*time.Second + agent.FrozenPatience + session.LeavePatience
+	child.WaitDelay = 5*time.Second + agent.FrozenPatience + agent.StoringPatience + session.LeavePatience
 	if err := errors.Join(child.Start(), writeEnd.Close(), agentsEnd.Close()); err != nil {
 		return err
 	}

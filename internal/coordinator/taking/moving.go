@@ -42,11 +42,11 @@ func (g *gathering) move(c *copied, hurried <-chan struct{}) {
 	}
 	err := g.send(host, c)
 	c.isInFile.Store(err == nil)
+	if err == nil {
+		err = g.awaitBuild(c) // first, since a host that leaves waits only until its copies are dropped
+	}
 	hasLeft()
 	go g.dropDump(c)
-	if err == nil {
-		err = g.awaitBuild(c)
-	}
 	c.lost = err
 	close(c.moved)
 }

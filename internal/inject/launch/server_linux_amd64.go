@@ -54,7 +54,7 @@ type Hooks interface {
 	// process is still at its exec stop, and cannot be frozen. If the end of ctx cut
 	// that work short, it returns false, and the process waits for the next agent.
 	Release(ctx context.Context, p Process) (mayRun bool)
-	// Started reports that the process has been let go.
+	// Started reports that the process has been let go. If the command is lull itself, it follows Admit directly.
 	Started(p Process)
 }
 
@@ -265,7 +265,10 @@ func (s *Server) start(ctx context.Context, r *record) error {
 // finish puts the stubs into a process at its exec stop, and lets it run.
 func (s *Server) finish(ctx context.Context, p Process, t *tracee.Tracee) (err error) {
 	if s.Gate != nil {
-		if p.Kind, err = s.Gate.KindOf(p.ID.Pid); err == nil && p.Inherited && p.Kind == family.Lull {
+		if p.Kind, err = s.Gate.KindOf(p.ID.Pid); err == nil && p.Kind == family.Lull {
+			if !p.Inherited {
+				s.Hooks.Started(p) // first, since it may be a `lull run` that asks to be admitted again
+			}
 			return t.Detach()
 		}
 		if err == nil {
