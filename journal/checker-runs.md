@@ -183,3 +183,10 @@ It broke `jumps` (2), `frozen` (10), `released` (2), `hits` (5 of 13,291), `time
 
 The five hits were of passes about a second before their host was destroyed, where the checker excuses 750 ms. The snapshots that were let go, as far as the report shows them, said that their host was too busy.
 Some aborts were of sorters, whose way was not recorded then. The rest were not traced, so this run shows neither that the storm passes nor that it fails on enough cores.
+
+## Two storms whose records are lost
+
+Seed 41 flagged `skew-failing` 52 times, by up to 19.6 ms, after `empty-disk-agent`. The simulator then showed [a likely cause](bugs/slowed-fleet-passes-tolerance.md).
+
+Seed 42 ended with `full-rate` at 0.47. Its likely cause comes only from reading. Fifty agents on one machine need ten idle cores not to be crowded, so on twelve threads any use over 70% is.
+The lasting logpoints then put the brake on, and a load that was read at the full rate stands for 10 s under it. That is [what four cores do to a small fleet](bugs/rate-tests-need-spare-cores.md). `lull status` would name that work.
