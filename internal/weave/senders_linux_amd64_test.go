@@ -2,6 +2,7 @@ package weave
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -41,6 +42,8 @@ gateway true
 clearing-gateway true
 parent-in-job true
 allocations 0
+refused-question true
+unanswered-question true
 sarama-has-metrics true
 sarama-list true
 kafkago-try-2 true
@@ -62,8 +65,9 @@ kafkago-try-2 true
 			startActive(t, cmd)
 			must.Succeed(t, input.Close())
 			err = cmd.Wait()
-			got := expectLostTag(out.String(), "parent-in-job", func(lost error) { knownbug.Expect(t, "indirect-code-loses-tag", lost) })
-			got = expectLostTag(got, "clearing-gateway", func(lost error) { knownbug.Expect(t, "gateway-clears-token", lost) })
+			got := expectFalse(out.String(), "parent-in-job", func(showed error) { knownbug.Expect(t, "indirect-code-loses-tag", showed) })
+			got = expectFalse(got, "clearing-gateway", func(showed error) { knownbug.Expect(t, "gateway-clears-token", showed) })
+			got = expectFalse(got, "unanswered-question", func(showed error) { knownbug.Expect(t, "question-delays-publish", showed) })
 			if err != nil || got != want {
 				t.Errorf("it ended with %v, and printed:\n%s\nwant:\n%s", err, &out, want)
 			}
@@ -71,13 +75,27 @@ kafkago-try-2 true
 	}
 }
 
-// expectLostTag reports how one way of sending came out, and returns the output with that way's line as it should be.
-func expectLostTag(output, way string, report func(lost error)) string {
-	var lost error
+// expectFalse reports how one way of sending came out, and returns the output with that way's line as it should be.
+func expectFalse(output, way string, report func(showed error)) string {
+	var showed error
 	mended := strings.Replace(output, "\n"+way+" false\n", "\n"+way+" true\n", 1)
 	if mended != output {
-		lost = errors.New(way + " has lost the tag")
+		showed = errors.New(way + " came out false")
 	}
-	report(lost)
+	report(showed)
 	return mended
+}
+
+func TestHooksFitAnOldNATSClient(t *testing.T) {
+	dir := t.TempDir()
+	for name, text := range map[string]string{
+		"go.mod":  "module old\ngo 1.25.0\nrequire github.com/nats-io/nats.go v1.34.1\n",
+		"main.go": "package main\nimport _ \"github.com/nats-io/nats.go/jetstream\"\nfunc main() {}\n",
+	} {
+		must.Succeed(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	var said strings.Builder
+	if err := Build(t.Context(), []string{"-C", dir, "-mod=mod", "."}, Stdio{Err: &said}); err != nil || strings.Contains(said.String(), "warning") {
+		t.Fatal(err, said.String())
+	}
 }

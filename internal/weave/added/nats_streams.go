@@ -20,6 +20,8 @@ const (
 	lullListBody, lullListSuffix = "{       }", ".lull-streams"
 	// lullListTimeout is short, since the publisher waits.
 	lullListTimeout = 150 * time.Millisecond
+	// lullRefused stands in for the answer to a question that the server has refused.
+	lullRefused = "refused"
 )
 
 // lullStreams is what a connection has asked.
@@ -122,15 +124,20 @@ func (nc *Conn) lullListStreams() interface{} {
 	id := nc.ssid
 	nc.subsMu.Unlock()
 	nc.lull.open.Store(inbox, answer)
-	defer nc.lull.open.Delete(inbox)
 	nc.lullWrite(fmt.Sprintf("SUB %s %d\r\nPUB %s %s %d\r\n%s\r\n", inbox, id, lullListSubject, inbox, len(lullListBody), lullListBody))
 	defer nc.lullWrite(fmt.Sprintf("UNSUB %d\r\n", id))
 	timer := time.NewTimer(lullQuestionLife)
 	defer timer.Stop()
 	select {
 	case text := <-answer:
+		if string(text) == lullRefused { // the server may have a second error about this question
+			time.AfterFunc(lullQuestionLife, func() { nc.lull.open.Delete(inbox) })
+			return nil
+		}
+		nc.lull.open.Delete(inbox)
 		return lullParseStreams(text)
 	case <-timer.C:
+		nc.lull.open.Delete(inbox)
 		return nil
 	}
 }
@@ -176,13 +183,23 @@ func (nc *Conn) lullIsOwn(data []byte) bool {
 	return true
 }
 
-// lullIsRefusal reports whether an error of the server's is about such a question.
+// lullIsRefusal reports whether an error of the server's is about such a question, and then ends the wait for its answer.
 func (nc *Conn) lullIsRefusal(text string) bool {
 	isAsking := false
 	nc.lull.open.Range(func(_, _ interface{}) bool {
 		isAsking = true
 		return false
 	})
-	isLikeOwn := strings.Contains(text, `"`+lullListSubject+`"`) || strings.Contains(strings.ToLower(text), MAX_SUBSCRIPTIONS_ERR)
-	return isAsking && isLikeOwn || strings.Contains(text, lullListSuffix)
+	isLikeOwn := strings.Contains(text, `"`+lullListSubject+`"`) || strings.Contains(strings.ToLower(text), "maximum subscriptions exceeded")
+	if !(isAsking && isLikeOwn) && !strings.Contains(text, lullListSuffix) {
+		return false
+	}
+	nc.lull.open.Range(func(_, answer interface{}) bool {
+		select {
+		case answer.(chan []byte) <- []byte(lullRefused):
+		default:
+		}
+		return true
+	})
+	return true
 }

@@ -35,12 +35,13 @@ type ledger interface{ get(string) order; set(string, order) }
 type table struct{ last map[string]order }
 func (t *table) get(user string) order { return t.last[user] }
 func (t *table) set(user string, o order) { t.last[user] = o }
+func next(c chan *Msg) string { m := <-c; return string(m.Data) }
 func work(string)
 func notify(any, string) {}
 func request() (*Msg, error)
 var (
 	waiting queue; ranks ranked; text bytes.Buffer; previous order; batch [2]order; later func(); seen sync.Map; names map[string]string
-	shop site; orders ledger; report page; layout *template.Template
+	counts map[string]int; shop site; orders ledger; report page; layout *template.Template
 	_, _ = fmt.Sprint, os.Stderr
 )
 func consume(messages chan *Msg) {
@@ -72,6 +73,8 @@ func TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept(t *testing.T) {
 		"json.Unmarshal(m.Data, &batch[1])\nwork(batch[0].user)":                          true,
 		"notify(&previous, o.user)\nwork(o.user)":                                         false,
 		"work(report.text)\nlayout.Execute(&report, o)":                                   true,
+		"counts[o.user]++\nfor user := range counts { work(user) }":                       true,
+		"counts[o.user]++\nwork(fmt.Sprint(counts[o.user], len(counts)))":                 false,
 		"later()\nlater = func() { work(o.user) }":                                        true,
 		"if name, ok := names[o.user]; ok { work(name) }\nnames[o.user] = o.user":         true,
 		"if old, ok := seen.LoadOrStore(0, o); ok { work(old.(order).user) }":             true,
@@ -101,6 +104,19 @@ func TestATurnThatKeepsNoOthersDataStaysWithItsMessage(t *testing.T) {
 		}
 		knownbug.Expect(t, "indirect-code-loses-tag", lost)
 	}
+}
+
+// wrongCredit returns an error if a turn stays with its message to its end.
+func wrongCredit(t *testing.T, turn string) error {
+	if added := editsOfTurn(t, turn); strings.Contains(added, "lullDrop()") || strings.Contains(added, "Doubt()") {
+		return nil
+	}
+	return fmt.Errorf("%q stays with its message", turn)
+}
+
+func TestATurnThatWorksOnOthersDataLeavesItsMessage(t *testing.T) {
+	knownbug.Expect(t, "helpers-message-credited-to-first", wrongCredit(t, "work(next(messages))"))
+	knownbug.Expect(t, "batched-work-credited-to-last-message", wrongCredit(t, "slot := &batch[1]\nslot.user = o.user\nwork(batch[0].user)"))
 }
 
 // Only the running program knows whether the second is a reply, which is no work of its own.

@@ -142,6 +142,10 @@ func (r flowReader) visit(node ast.Node, around []ast.Node) bool {
 				r.write(place, value)
 			}
 		}
+	case *ast.IncDecStmt:
+		if entry, ok := node.X.(*ast.IndexExpr); ok && isKnown(r.TypeOf(entry.X)) && is[*types.Map](r.TypeOf(entry.X).Underlying()) {
+			r.writeInto(entry, r.sources(entry.Index)) // the map keeps the key
+		}
 	case *ast.ValueSpec:
 		for i := 0; i < len(node.Names) && node.Values != nil; i++ {
 			r.assign(node.Names[i], node.Values[min(i, len(node.Values)-1)])

@@ -42,6 +42,7 @@ func useNATS(ctx context.Context, url string) {
 		check(<-sent)
 	}
 	showAllocations(ctx)
+	showQuestions(ctx)
 }
 
 // A noisyContext has a Value that neither the program nor the library calls. Another might take a lock there.
