@@ -17,7 +17,7 @@ func (a sessionHost) HasMembers() bool { return len(a.members.All()) > 0 }
 
 func (a sessionHost) Inventory() hostapi.Inventory { return a.arming.Inventory() }
 
-func (a sessionHost) Memory() uint64 { return vitals.Inode(a.dir.ClockPage()) }
+func (a sessionHost) Memory() uint64 { return vitals.MemoryID(a.dir.ClockPage()) }
 
 func (a sessionHost) Welcomed(welcome hostapi.Welcome, old, now session.Enrolment) error {
 	a.keeping.FollowLeader(welcome.LedSince)

@@ -50,12 +50,16 @@ type Entry struct {
 // A Memory names the shared memory that has a host's counters. They go with it. It is zero if unknown.
 type Memory struct {
 	Boot  string `json:"boot"`
-	Inode uint64 `json:"inode"`
+	Inode uint64 `json:"inode"` // with its file system's id in the upper half
 }
 
 // Replaces reports whether m is known to be another than an earlier one.
 func (m Memory) Replaces(earlier Memory) bool {
-	return m.Inode != 0 && earlier.Inode != 0 && m != earlier
+	differs := m.Inode ^ earlier.Inode
+	if m.Inode>>32 == 0 || earlier.Inode>>32 == 0 { // an older agent gives no file system's id
+		differs <<= 32
+	}
+	return m.Inode != 0 && earlier.Inode != 0 && (differs != 0 || m.Boot != earlier.Boot)
 }
 
 // keptMet bounds an Entry.

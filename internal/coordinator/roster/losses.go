@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -57,7 +58,7 @@ func (r *Roster) noteReturn(host string, request hostapi.JoinRequest) {
 	memory, _ := memories.Load(r.config.DB, host) // the disk reports its own trouble
 	hasRebooted := member.Boot.ID != "" && member.Boot != request.Boot
 	hasNewMemory := request.Memory != 0 && request.Memory != memory
-	if isListed && (hasRebooted || hasNewMemory && memory != 0) {
+	if isListed && (hasRebooted || hitcount.Memory{Inode: request.Memory}.Replaces(hitcount.Memory{Inode: memory})) {
 		r.noteLoss(host)
 	}
 	if hasNewMemory {

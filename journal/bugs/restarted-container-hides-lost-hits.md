@@ -1,0 +1,13 @@
+# A host that is a container lost hits at its restart, and was not named
+
+Found by a model tester of the agent. The container was killed with nine unsent hits, and `lull hits` then listed one of ten with no note.
+
+**Cause.** A host's shared memory was known by its boot id and its clock page's inode. A container keeps the kernel's boot id, and each new tmpfs gives out the same inodes again.
+
+**Fix.** The number now has the file system's id too. A number from an older agent is compared by its inode alone, so an upgrade is not taken for a loss.
+
+**Cost.** A coordinator of the fifth release compares the whole number. So after going back to it, `lull hits` names each host whose services ran on, as if it had rebooted.
+
+**Left.** Before Linux 5.13, every tmpfs has the same id.
+
+**Tests.** `TestARestartedContainerHasAnotherMemory` and `TestAnUpgradedAgentHasTheSameMemory`.
