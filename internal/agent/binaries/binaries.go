@@ -33,6 +33,7 @@ type Keeper struct {
 
 	kept   atomic.Pointer[[]target.BuildID]
 	copies sync.Map // by target.BuildID: a *copying
+	stall  notify.Stall
 }
 
 // A copying is a binary on its way to the store.
@@ -113,10 +114,14 @@ func (k *Keeper) keepSlowly(p *target.Local) *copying {
 	return c
 }
 
-// Keep is KeepSoon, and waits for the copy.
+// copyPatience is far longer than a sound disk takes for a binary.
+const copyPatience = 10 * time.Second
+
+// Keep is KeepSoon, and waits for the copy unless the disk has stalled.
 func (k *Keeper) Keep(p *target.Local) {
-	k.KeepSoon(p)
-	k.awaitCopy(context.Background(), p.Identity().Build)
+	c := k.keepSlowly(p)
+	c.hurry()
+	k.stall.Await(c.done, copyPatience)
 }
 
 func (k *Keeper) awaitCopy(ctx context.Context, id target.BuildID) {

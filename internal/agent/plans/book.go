@@ -23,15 +23,17 @@ const maxBuilds = 256
 
 // A Book is the plans in one folder, which has a file for each build.
 type Book struct {
-	dir string
+	dir  string
+	disk disk
 
-	mu     sync.Mutex // nothing is taken under it
+	mu     sync.Mutex // only the disk's is taken under it
 	builds []*build   // the one that was used last is last
 }
 
 type build struct {
 	id   target.BuildID
 	path string
+	disk *disk
 
 	mu    sync.Mutex                     // held while plans are made, so that its members share the work
 	plans map[hostapi.Goal]*hostapi.Plan // nil until the file has been read
@@ -62,12 +64,12 @@ func Open(dir string) *Book {
 func (b *Book) build(id target.BuildID) *build {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	found := &build{id: id, path: filepath.Join(b.dir, string(id)+suffix)}
+	found := &build{id: id, path: filepath.Join(b.dir, string(id)+suffix), disk: &b.disk}
 	if i := slices.IndexFunc(b.builds, func(known *build) bool { return known.id == id }); i >= 0 {
 		found = b.builds[i]
 		b.builds = slices.Delete(b.builds, i, i+1)
 	} else if len(b.builds) == maxBuilds {
-		_ = os.Remove(b.builds[0].path) // it may have none
+		b.builds[0].remove()
 		b.builds = slices.Delete(b.builds, 0, 1)
 	}
 	b.builds = append(b.builds, found)
@@ -125,11 +127,17 @@ func (b *build) save(how int, goals []hostapi.Goal) {
 		text, _ := json.Marshal(line{goal, b.plans[goal]}) // they always encode
 		fmt.Fprintf(data, "%s %s\n", checksum(text), text)
 	}
-	_ = os.MkdirAll(filepath.Dir(b.path), 0o700)
-	if file, err := os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE|how, 0o600); err == nil {
-		_, _ = data.WriteTo(file)
-		_ = file.Close()
-	}
+	b.disk.change(func() {
+		_ = os.MkdirAll(filepath.Dir(b.path), 0o700)
+		if file, err := os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE|how, 0o600); err == nil {
+			_, _ = data.WriteTo(file)
+			_ = file.Close()
+		}
+	})
+}
+
+func (b *build) remove() {
+	b.disk.change(func() { _ = os.Remove(b.path) }) // it may have none
 }
 
 // KeepOnly drops the plans of all other goals, once they are at least half of a build's.
@@ -158,7 +166,7 @@ func (b *build) keepOnly(wanted map[hostapi.Goal]bool) {
 	switch {
 	case len(kept) == 0 && (b.plans == nil || len(b.plans) > 0):
 		b.plans = map[hostapi.Goal]*hostapi.Plan{}
-		_ = os.Remove(b.path) // it may have none
+		b.remove()
 	case len(kept) > 0 && 2*len(kept) <= len(b.plans):
 		b.plans = kept
 		b.save(os.O_TRUNC, slices.Collect(maps.Keys(kept)))
