@@ -81,3 +81,6 @@ type SetRequest struct {
 	Moment
 	Change target.Change `json:"change"`
 }
+
+// DiskStalled is a host's report of a disk on which passes may be held up.
+const DiskStalled = "cannot write hits, since its disk has stalled"

@@ -445,7 +445,7 @@ func (o *Outbox) Take(message *hitlog.Message) error {
 
 // Problem says what is wrong with the disk, if anything is.
 func (o *Outbox) Problem() string {
-	if o.overdue.Load() > 0 {
+	if o.overdue.Load() > 0 || o.db.HasStalled(stallTime) {
 		return errStalled.Error()
 	}
 	return o.db.Problem()

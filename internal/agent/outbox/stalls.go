@@ -3,12 +3,14 @@ package outbox
 import (
 	"errors"
 	"time"
+
+	"lull.example/lull/internal/hostapi"
 )
 
 // stallTime is how long a write may take before the disk counts as failed.
 const stallTime = 2 * time.Second
 
-var errStalled = errors.New("cannot write hits, since its disk has stalled")
+var errStalled = errors.New(hostapi.DiskStalled)
 
 // unlessStalled stops waiting for a write that takes too long, and begins no other until that has ended. So the write must be one that may be repeated.
 func (o *Outbox) unlessStalled(write func() error) error {

@@ -48,3 +48,17 @@ func TestHitsGoRoundAStalledDiskAndAPassThatWaitsForItsNumber(t *testing.T) {
 		})
 	}
 }
+
+func TestAnyWriteThatStallsIsAProblem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, thaw := open(t), make(chan struct{})
+		o.db.Post(func(*store.Tx) { <-thaw }, func(error) {})
+		time.Sleep(2 * stallTime)
+		during := o.Problem()
+		close(thaw)
+		o.db.Settle()
+		if after := o.Problem(); during != errStalled.Error() || after != "" {
+			t.Errorf("the problem was %q, and then %q", during, after)
+		}
+	})
+}

@@ -14,3 +14,10 @@ func (db *DB) UpdateBriefly(change func(*Tx), done func(error)) {
 	})
 	db.stall.Await(over, briefWait)
 }
+
+// HasStalled reports whether a commit has been under way for over some time.
+func (db *DB) HasStalled(limit time.Duration) bool {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return !db.began.IsZero() && time.Since(db.began) > limit
+}

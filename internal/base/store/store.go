@@ -37,6 +37,7 @@ type DB struct {
 	mu         sync.Mutex // nothing is taken under it
 	waiting    []*write   // in order; the first are being committed
 	lastPosted *write
+	began      time.Time // the commit that is under way, if one is
 }
 
 // An openFile is what all handles on a file share.
@@ -135,6 +136,7 @@ func (db *DB) enqueue(w *write, isPosted bool) (isFirst bool) {
 func (db *DB) commitFirst() {
 	db.mu.Lock()
 	batch := db.waiting
+	db.began = time.Now()
 	db.mu.Unlock()
 	err := errPanicked
 	defer func() { db.finish(batch, err) }()
@@ -159,7 +161,7 @@ func (db *DB) finish(batch []*write, err error) {
 		w.change, w.err = nil, err
 		close(w.done)
 	}
-	db.waiting = slices.Delete(db.waiting, 0, len(batch))
+	db.waiting, db.began = slices.Delete(db.waiting, 0, len(batch)), time.Time{}
 	if len(db.waiting) > 0 {
 		go db.commitFirst()
 	}

@@ -20,6 +20,7 @@ import (
 	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/snapshots"
+	"lull.example/lull/internal/hostapi"
 )
 
 // A Service is safe for concurrent use.
@@ -126,6 +127,15 @@ func (s *Service) AwaitHosts(ctx context.Context, patient bool) (missing string)
 func (s *Service) NotesOnHits() (notes []string) {
 	if silent := s.silentHosts(); len(silent) > 0 {
 		notes = append(notes, "host "+hosts.NameSome(silent)+" is silent, so its newest hits are not listed yet")
+	}
+	var stalled []string
+	for id, member := range s.Orders.Get().Roster.ByID {
+		if link := s.Hosts.Link(id); link != nil && link.Disk() == hostapi.DiskStalled {
+			stalled = append(stalled, member.Name)
+		}
+	}
+	if slices.Sort(stalled); len(stalled) > 0 {
+		notes = append(notes, "the disk of host "+hosts.NameSome(stalled)+" has stalled, so some of its hits may not be listed yet")
 	}
 	losses, _ := store.Read(s.DB, roster.RecentLosses) // the disk reports its own trouble
 	return append(notes, notesOnLosses(losses)...)
