@@ -257,9 +257,7 @@ func (a *agent) signOff(cause error) {
 		a.processes.Shut()
 	}
 	if ctx.Err() == nil { // their hits are on disk, even those that still waited for a pause to end
-		for _, m := range a.members.All() {
-			a.dir.Drop(m.Incarnation)
-		}
+		defer func() { a.dropRings(errors.Is(cause, ErrAbandoned) || a.uplink.IsLeaving()) }()
 	}
 	patience := session.LeavePatience
 	if errors.Is(cause, ErrAbandoned) { // the next agent waits for this one to end

@@ -82,3 +82,12 @@ func (a *agent) drain(ctx context.Context) bool {
 	a.hits.flushHits(ctx, every)
 	return ctx.Err() == nil
 }
+
+// dropRings removes the files of members that have ended. Unless the host has left, a ring stays while it is the second copy of some hit.
+func (a *agent) dropRings(hasLeft bool) {
+	for _, m := range a.members.All() {
+		if hasLeft || m.Ring.IsSettled() {
+			a.dir.Drop(m.Incarnation)
+		}
+	}
+}

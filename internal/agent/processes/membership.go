@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"slices"
 	"time"
 
@@ -116,8 +117,9 @@ func (k *Keeper) adoptMembers() error {
 	slices.SortFunc(records, func(x, y members.Record) int { return int(x.Began - y.Began) })
 	for _, record := range records {
 		m := &members.Member{Record: record}
-		if m.Note == "" {
-			if m.Traps, err = trap.Adopt(m.PID, k.config.Dir.TrapFile(m.Incarnation)); err != nil {
+		trapFile := k.config.Dir.TrapFile(m.Incarnation)
+		if _, err := os.Stat(trapFile); err == nil || m.Note == "" { // some notes only warn
+			if m.Traps, err = trap.Adopt(m.PID, trapFile); err != nil {
 				m.Note = "the restarted agent could not take it over: " + err.Error()
 				slog.Warn("cannot adopt a process's breakpoints", "process", m.Name, "error", err)
 			}

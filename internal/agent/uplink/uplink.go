@@ -112,6 +112,9 @@ func (u *Link) Admits(ctx context.Context, matches func(secret string) bool) (ad
 // SetLeaving keeps another session from beginning.
 func (u *Link) SetLeaving(leaving bool) { u.edit(func() { u.leaving = leaving }) }
 
+// IsLeaving reports whether the host has left, or is telling the coordinator so.
+func (u *Link) IsLeaving() bool { return u.state().leaving }
+
 // AwaitStaying waits while the host is leaving.
 func (u *Link) AwaitStaying(ctx context.Context) error {
 	return u.await(ctx, func() bool { return !u.leaving })

@@ -47,6 +47,9 @@ func (t *Table) Residents(match func(api.Process) bool) []Resident {
 	return found
 }
 
+// canBeDebugged is also true of a process whose note only warns, as of a library with no hooks.
+func canBeDebugged(p api.Process) bool { return p.Note == "" || p.Build != "" }
+
 // Named returns the process with a name. A wrapper script and the program that
 // it starts share a name, and then the one that can be debugged is meant.
 func (t *Table) Named(name string) (Resident, error) {
@@ -58,12 +61,12 @@ func (t *Table) Named(name string) (Resident, error) {
 	if len(found) == 0 {
 		return Resident{}, rpc.Errorf(rpc.NotFound, "no process is named %q%s", name, suggest.Hint(name, names))
 	}
-	return found[max(0, slices.IndexFunc(found, func(r Resident) bool { return r.Note == "" }))], nil
+	return found[max(0, slices.IndexFunc(found, func(r Resident) bool { return canBeDebugged(r.Process) }))], nil
 }
 
 // Only is Named for a caller that must not get the wrong process, where two were given one name.
 func (t *Table) Only(name string) (Resident, error) {
-	if twins := t.Residents(func(p api.Process) bool { return p.Name == name && p.Note == "" }); len(twins) > 1 {
+	if twins := t.Residents(func(p api.Process) bool { return p.Name == name && canBeDebugged(p) }); len(twins) > 1 {
 		return Resident{}, rpc.Errorf(rpc.Conflict, "%d processes are named %q, among them pid %d on %s and pid %d on %s; give each its own `lull run --name`, or none",
 			len(twins), name, twins[0].PID, twins[0].Host, twins[1].PID, twins[1].Host)
 	}
@@ -76,8 +79,8 @@ func (t *Table) Members(group string) ([]Resident, error) {
 	if len(found) == 0 {
 		return nil, rpc.Errorf(rpc.NotFound, "group %q has no members%s", group, suggest.Hint(group, t.KnownGroups()))
 	}
-	if slices.ContainsFunc(found, func(r Resident) bool { return r.Note == "" }) {
-		found = slices.DeleteFunc(found, func(r Resident) bool { return r.Note != "" })
+	if slices.ContainsFunc(found, func(r Resident) bool { return canBeDebugged(r.Process) }) {
+		found = slices.DeleteFunc(found, func(r Resident) bool { return !canBeDebugged(r.Process) })
 	}
 	return found, nil
 }
