@@ -14,8 +14,9 @@ Going by the program's own calls and by types of the form `func(*T)` missed depe
 
 **Cost.** New slices of those types are refused in such programs. If a finalizer's object is an interface's value, or of a generic type, every new slice is. The first new slice searches the build's code once.
 
-**Left.** Only types are followed, so a cast through `unsafe` is not foreseen. Nor is `SetFinalizer` as a function value, or a key that is cut from a longer slice and signs only through an interface.
-A fix for all of those would have the runtime take new data for a global, by a module of lull's own. That was not tried.
+**Left.** Only types are followed, so a cast through `unsafe` is not foreseen. Nor is a key that is cut from a longer slice and signs only through an interface.
+To refuse those too would take every new slice from any program that tracks anything, and all over 64 bytes from any with TLS.
+A fix for both would have the runtime take new data for a global, by a module of lull's own. That was not tried.
 
 **Tests.** `TestASetDoesWhatGoWouldOrIsRefused` and `TestANewSliceIsRefusedIfADependencyMayTrackIt` in internal/reader/inspect.
 `TestANewSliceIsRefusedIfItIsTrackedAsAnotherType` is expected to fail.

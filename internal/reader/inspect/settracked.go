@@ -33,6 +33,9 @@ func (s *tables) findTrackers() (found trackers) {
 	isTracker := func(fn *symbols.Func) bool {
 		return fn.Name == setFinalizer || strings.HasPrefix(fn.Name, "weak.") || trackerCopy().MatchString(fn.Name) || signer().MatchString(fn.Name)
 	}
+	if slices.ContainsFunc(s.table.FuncsNamed(setFinalizer), func(fn *symbols.Func) bool { return fn.Entry != 0 && fn.MayBeValue() }) {
+		found.finalized = append(found.finalized, 0) // a call through a value can be anywhere
+	}
 	for caller, call := range s.places.Machine.CallsOf(isTracker) {
 		if !caller.Wrapper && s.libraries.IsStandard(caller.File()) {
 			continue

@@ -47,6 +47,13 @@ var A, B, C, D, E = make([]int8, 16), make([]int16, 16), make([]int32, 16), make
 //go:noinline
 func finalize(object any) { runtime.SetFinalizer(object, func(any) {}) }
 
+var setFinalizer = runtime.SetFinalizer
+
+type engine struct{ setFinalizer func(object, finalizer any) }
+
+//go:noinline
+func newEngine() *engine { return &engine{runtime.SetFinalizer} }
+
 //go:noinline
 func watch[T any](object *T, with func(*T) weak.Pointer[T]) { with(object) }
 
@@ -71,6 +78,8 @@ func TestANewSliceIsRefusedIfADependencyMayTrackIt(t *testing.T) {
 			[]string{`Bytes = []byte("` + strings.Repeat("k", 70) + `")`}, []string{newPlain}, "80 1",
 		},
 		"an object of any type": {"finalize(&A[0])", []string{"A = []int8{1}"}, nil, "80 16"},
+		"through a variable":    {"setFinalizer(&Bytes[0], func(*byte) {})", []string{newBytes}, []string{"Plain = pool.Plain[:2]"}, "80 2"},
+		"through a field":       {"newEngine().setFinalizer(&A[0], func(any) {})", []string{"A = []int8{1}"}, nil, "80 16"},
 		"other types": {
 			`runtime.SetFinalizer(&A[0], func(any) {})
 			runtime.SetFinalizer(&B[0], func(*int16) error { return nil })
