@@ -49,16 +49,26 @@ func TestOnlyProvenCyclesAreDeadlocks(t *testing.T) {
 	}
 }
 
-func TestALockThatAnotherPackageLetGoIsNoDeadlock(t *testing.T) {
+// cycleOf sends a request that lets go of a lock and comes back for it, while another goroutine has it.
+func cycleOf(t *testing.T, route string) (list api.RequestList) {
 	o := threeDesks(t)
-	o.send("/sublet/via/via/borrow/")
-	var list api.RequestList
+	o.send("/" + route + "/via/via/borrow/")
 	rig.Until(t, "the request has come back for the lock", func() bool {
 		list = o.list()
 		return len(list.Cycles)+len(list.PossibleCycles) == 1
 	})
+	return list
+}
+
+func TestALockThatAnotherPackageLetGoIsNoDeadlock(t *testing.T) {
+	if list := cycleOf(t, "sublet"); len(list.Cycles) > 0 || list.Requests[0].WaitsFor != "" {
+		t.Errorf("a request is said to hold the lock that it has let go of: %+v", list)
+	}
+}
+
+func TestALockThatWasLetGoThroughAnInterfaceIsNoDeadlock(t *testing.T) {
 	var showed error
-	if len(list.Cycles) > 0 {
+	if len(cycleOf(t, "lease").Cycles) > 0 {
 		showed = errors.New("a request is said to wait for itself, though it has let go of the lock")
 	}
 	knownbug.Expect(t, "requests-names-holder-that-unlocked", showed)

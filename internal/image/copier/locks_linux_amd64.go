@@ -83,19 +83,33 @@ func (s *Spotter) addLocks(seen *image.Sighting, g uint64, deferred []uint64) {
 		default:
 			seen.Shares = append(seen.Shares, lock)
 		}
-		if isDoubted {
+		if isDoubted || s.othersMayHaveUnlocked(seen.Calls, kind) {
 			seen.Doubted = append(seen.Doubted, lock)
 		}
 	}
 }
 
 // mayHaveUnlocked reports whether one of a goroutine's calls may have let go of a lock, though its unlock is deferred
-// with a wrapper. Those of other packages are taken to unlock only their own.
+// with a wrapper. It looks only at those of the wrapper's package.
 func (s *Spotter) mayHaveUnlocked(calls []uint64, wrapper uint64, kind unlock) bool {
 	owner := s.unlockerAt(wrapper).pkg
 	return slices.ContainsFunc(calls, func(call uint64) bool {
 		f := s.unlockerAt(call + s.c.bias)
 		return f.name == "sync.(*Cond).Wait" || f.pkg == owner && f.anywhere&kind != 0
+	})
+}
+
+// keepToOwnLocks has libraries, with the packages below them, in which requests wait and which are never given their callers' locks.
+var keepToOwnLocks = []string{
+	"crypto", "database/sql", "internal", "net", "sync", "golang.org/x/net", "google.golang.org/grpc", "github.com/valyala/fasthttp",
+	"github.com/nats-io", "github.com/twmb/franz-go", "github.com/segmentio/kafka-go", "github.com/IBM/sarama",
+}
+
+// othersMayHaveUnlocked is mayHaveUnlocked for every other package, which may have been given the lock.
+func (s *Spotter) othersMayHaveUnlocked(calls []uint64, kind unlock) bool {
+	return slices.ContainsFunc(calls, func(call uint64) bool {
+		f := s.unlockerAt(call + s.c.bias)
+		return f.anywhere&kind != 0 && !slices.ContainsFunc(keepToOwnLocks, func(library string) bool { return strings.HasPrefix(f.pkg+"/", library+"/") })
 	})
 }
 

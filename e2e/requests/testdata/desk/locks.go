@@ -42,6 +42,11 @@ func init() {
 		defer lent.Unlock()
 		loan.Lend(&lent, func() { forward(r.Context(), r) })
 	}
+	routes["lease"] = func(_ http.ResponseWriter, r *http.Request) {
+		lent.Lock()
+		defer lent.Unlock()
+		loan.Lease(&lent, func() { forward(r.Context(), r) })
+	}
 	routes["borrow"] = func(http.ResponseWriter, *http.Request) { lent.Lock() }
 	routes["hand"] = func(http.ResponseWriter, *http.Request) {
 		handed.Lock()

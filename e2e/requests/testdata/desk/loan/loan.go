@@ -14,3 +14,15 @@ func Lend(lock *sync.Mutex, meanwhile func()) {
 	meanwhile()
 	lock.Lock()
 }
+
+// Lease is Lend through an interface.
+//
+//go:noinline
+func Lease(lock sync.Locker, meanwhile func()) {
+	lock.Unlock()
+	var other sync.WaitGroup
+	other.Go(lock.Lock)
+	other.Wait()
+	meanwhile()
+	lock.Lock()
+}
