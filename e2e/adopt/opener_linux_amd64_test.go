@@ -1,6 +1,7 @@
 package adopt
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -21,15 +22,27 @@ static void mask(unsigned long *set, unsigned long *old) {
 }
 void quietly(void (*work)(void)) { unsigned long all = -1, old; mask(&all, &old); work(); mask(&old, 0); }`
 
+// generatingLibrary has no SYSCALL in its own code. Its data is: mov $14,%eax; mov $8,%r10d; syscall; ret.
+const generatingLibrary = `
+#include <string.h>
+#include <sys/mman.h>
+unsigned char code[] = {0xb8, 14, 0, 0, 0, 0x41, 0xba, 8, 0, 0, 0, 0x0f, 0x05, 0xc3};
+void quietly(void (*work)(void)) {
+	void *page = mmap(0, sizeof code, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	void (*mask)(long how, unsigned long *set, unsigned long *old) = memcpy(page, code, sizeof code);
+	unsigned long all = -1, old;
+	mask(2, &all, &old); work(); mask(2, &old, 0);
+}`
+
 // openOnceArmed has a service with a breakpoint open a library that blocks signals.
-func openOnceArmed(t *testing.T, then string) site {
+func openOnceArmed(t *testing.T, source, then string) site {
 	if _, err := exec.LookPath("gcc"); err != nil {
 		t.Skip(err)
 	}
 	r := newSite(t)
 	proceed, library, opener := filepath.Join(r.Dir, "proceed"), filepath.Join(r.Dir, "libquiet.so"), rig.Program("go", "e2e/adopt/testdata/opener")
 	compile := exec.Command("gcc", "-O2", "-shared", "-fPIC", "-o", library, "-xc", "-")
-	compile.Stdin = strings.NewReader(quietLibrary)
+	compile.Stdin = strings.NewReader(source)
 	rig.Check(t, compile.Run())
 	r.start(nil, "--", "sh", "-c", `"$@"; echo "status $?"`, "sh", opener, proceed, library, then)
 	r.output("ready")
@@ -42,7 +55,7 @@ func openOnceArmed(t *testing.T, then string) site {
 }
 
 func TestAServiceIsDisarmedIfItOpensALibraryThatBlocksSignals(t *testing.T) {
-	r := openOnceArmed(t, "load")
+	r := openOnceArmed(t, quietLibrary, "load")
 	rig.Until(t, "the library is named", func() bool {
 		b := rig.Ask[api.BreakpointList](r.Admin, "breakpoints").Breakpoints[0]
 		return b.Armed == 0 && len(b.Unarmed) == 1 && strings.Contains(b.Unarmed[0].Reason, "libquiet.so")
@@ -51,8 +64,20 @@ func TestAServiceIsDisarmedIfItOpensALibraryThatBlocksSignals(t *testing.T) {
 
 func TestAServiceSurvivesALibraryThatBlocksSignalsAtOnce(t *testing.T) {
 	var err error
-	if status := openOnceArmed(t, "call").output("status"); status != "0" {
+	if status := openOnceArmed(t, quietLibrary, "call").output("status"); status != "0" {
 		err = fmt.Errorf("the service ended with status %s", status)
 	}
 	knownbug.Expect(t, "library-that-blocks-signals-dies", err)
+}
+
+func TestAServiceSurvivesGeneratedCodeThatBlocksSignals(t *testing.T) {
+	var err error
+	switch status := openOnceArmed(t, generatingLibrary, "call").output("status"); status {
+	case "0":
+	case "133":
+		err = errors.New("SIGTRAP killed the service")
+	default:
+		t.Fatalf("the service ended with status %s", status)
+	}
+	knownbug.Expect(t, "own-syscall-blocks-trap", err)
 }

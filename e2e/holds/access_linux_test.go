@@ -2,13 +2,16 @@ package holds
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -38,6 +41,26 @@ func TestTheRoleSnapshotCannotHoldTheFleetWithPauses(t *testing.T) {
 	}
 	awaitHit(sam, func(hit api.Hit) bool { return hit.Kind == api.HitSnapshot })
 	awaitHit(sam, func(hit api.Hit) bool { return hit.LetGo && strings.Contains(hit.Note, "share of the fleet's time") })
+}
+
+// A far host slows an engaged fleet as a crowded one does, and takes no cores from other tests.
+func TestTheRoleSnapshotLeavesASlowFleetItsShare(t *testing.T) {
+	b := startBand(t)
+	b.Network.Set("h1", fleettest.Conditions{Delay: 20 * time.Millisecond})
+	sam := b.Invite("sam", api.RoleSnapshot)
+	sam.Do("break", "player", "os.Stat", "--snapshot", "--pause", "--times", "1000000")
+	awaitHit(sam, func(hit api.Hit) bool { return hit.LetGo && strings.Contains(hit.Note, "share of the fleet's time") })
+	began, first := time.Now(), len(b.bystander.beats())
+	rig.Until(t, "the bystander runs on", func() bool { return len(b.bystander.beats()) > first+50 })
+	var ran time.Duration
+	for _, beat := range b.bystander.beats()[first:] {
+		ran += beat
+	}
+	var showed error
+	if passed := time.Since(began); ran < passed*8/10 {
+		showed = fmt.Errorf("with the share used up, the fleet ran for %v of %v", ran, passed)
+	}
+	knownbug.Expect(t, "snapshot-role-holds-fleet", showed)
 }
 
 func TestAKeepThatIsRefusedStoresNothing(t *testing.T) {

@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/agent/peers"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -25,6 +27,14 @@ func TestACommandLongAfterACutMeetsItsTimeLimit(t *testing.T) {
 	if !commandSucceedsAfterACut(t, 3*peers.Timeout, "1.5") {
 		t.Error("it did not succeed within 1.5 s")
 	}
+}
+
+func TestACommandJustAfterACutMeetsItsTimeLimit(t *testing.T) {
+	var showed error
+	if !commandSucceedsAfterACut(t, 0, "1") {
+		showed = errors.New("it did not succeed within 1 s")
+	}
+	knownbug.Expect(t, "cut-host-stalls-command", showed)
 }
 
 // commandSucceedsAfterACut starts a Go command some time after its host was cut off, with a limit in seconds.

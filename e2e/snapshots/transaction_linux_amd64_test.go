@@ -79,6 +79,24 @@ func TestATransactionOverManyHostsIsDelayedOnlySoLongInAll(t *testing.T) {
 	knownbug.Expect(t, "many-hosts-delay-transaction", showed)
 }
 
+func TestATransactionsDelayLeavesItsCallersOtherRequestsRead(t *testing.T) {
+	t.Parallel()
+	a := startHastyTeller(t, 1)
+	a.Admin.Do("break", "store", "main.write", "--capture")
+	bob := a.Invite("bob", api.RoleDebug)
+	b := rig.Ask[api.Breakpoint](bob, "break", "store", "main.read", "--capture")
+	a.Network.Set("h1", fleettest.Conditions{Delay: 6 * time.Millisecond})
+	var showed error
+	for i := 0; i < 20 && showed == nil; i++ { // an agent that comes too late delays nothing
+		a.transact("rows=1")
+		a.transact("rows=1&reads=1")
+		if note := awaitHit(bob, b.ID, i).Note; strings.Contains(note, "already delayed its request") {
+			showed = fmt.Errorf("a request's only pass is %s", note)
+		}
+	}
+	knownbug.Expect(t, "same-callers-debt-skips-others", showed)
+}
+
 func TestAGoroutineOnACoreHasItsStackOrIsOnlyCalledRunning(t *testing.T) {
 	t.Parallel()
 	a := startTeller(t, fleettest.Config{Hosts: 2})

@@ -12,6 +12,6 @@ The search used to end at 256 free numbers in a row, and so missed a socket that
 
 **Cost.** Up to four system calls for each open descriptor, and one for each free number in the table, in each command of a Go service. Not measured.
 
-**Left.** Locks on folders and on executable files, and the children of programs in other languages.
-Go's child uses only its pipe after a failed exec. Another may use any descriptor, as a shell does, so none can be closed early. A folder or an executable file may be what names the program.
+**Left.** The children of programs in other languages. `TestAnotherLanguagesWaitingCommandKeepsNoFileLocked` is an expected failure.
+Go's child uses only its pipe after a failed exec. Another may use any descriptor, as a shell does, so none can be closed early.
 Any child holds those until its exec, so lull only makes that moment longer. [Limits](../../docs/limits.md) says so.

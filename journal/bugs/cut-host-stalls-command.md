@@ -18,7 +18,7 @@ One of 1 s would do the same after a single lost SYN.
 Those are the same 16 that a command asks, so a large fleet makes no more calls for each host than a small one. A peer counts as silent only after a second with no answer, and only until it answers.
 
 **Tests.** `TestASilentPeerIsWatchedUntilItAnswers` in `internal/agent/peers`. `TestACommandOnACutOffHostStartsWithoutItsSilentPeer` in `e2e/sharing` shows that the first wait ends.
-`TestACommandLongAfterACutMeetsItsTimeLimit` shows the late one.
+`TestACommandLongAfterACutMeetsItsTimeLimit` shows the late one. `TestACommandJustAfterACutMeetsItsTimeLimit` is an expected failure.
 
 **Cost.** One call each 2 s to each silent peer.
 

@@ -38,3 +38,4 @@ A test of the threads' masks when arming was not built. Go's threads block all s
 
 `TestAssemblyThatBlocksSignalsWithNoRoomForAJump`, `TestCThatBlocksSignalsInAFunctionWithAJumpTable` and `TestOrdinaryProgramsHaveNothingUnguarded` in `internal/inject/trap`;
 `TestAMemberThatMayBlockTrapsUnseenIsArmedOnlyByForce` in e2e/finding.
+`TestAServiceSurvivesGeneratedCodeThatBlocksSignals` in e2e/adopt is an expected failure.
