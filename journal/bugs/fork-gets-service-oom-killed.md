@@ -10,7 +10,9 @@ Found by a model tester of Kubernetes. A service of 24 MiB had a limit of 80, an
 Where running out could kill the service, the agent looks again before growth of 16 MiB a millisecond could have used what is spare. It had looked every 100 ms, or every second. It also frees the fork's memory itself, so the fork needs no core.
 
 **Left.** A fork outlives a stalled or dead agent by up to 4 s. A service that first grows to within that fork's size of its limit just then is killed.
-Never forking in a pod with a limit was considered, and not tried: `lull snapshot` would then have only 3 MiB of any such process.
+
+**Tried and undone.** No process was forked that has a limit and could die for its fork. This bug's test then passed, but `TestAForkLeavesItsParentRoomToGrow` failed: a service of 24 MiB with 500 to spare was refused.
+`lull snapshot` would have only 3 MiB of any process in a pod with a limit.
 
 **Cost.** Services with tight limits need a pause. In a pod, one of 24 MiB is forked only with 332 MiB to spare.
 

@@ -13,3 +13,6 @@ Found by a model tester of the known bugs. A C service armed a watchdog of 4 s, 
 **Test.** `TestAPostponedTimerKeepsItsTimeAndItsTicks` and `TestAnInheritedTimerfdStandsStillInAPause`.
 
 **Left.** A Go program may keep a timerfd on real time on purpose, and the agent cannot tell that one from an inherited one. `TestATimerfdThatAGoProgramInheritsStandsStillInAPause` is an expected failure.
+
+**Tried and undone.** The agent put off Go programs' timerfds too. This bug's test then passed, and so did the other tests of timerfds in e2e/adopt.
+But that also puts off a timerfd that [the manual](../../docs/clock.md) says is on real time, and a slow clock is not covered. Noting the inherited ones at the exec has not been tried.
