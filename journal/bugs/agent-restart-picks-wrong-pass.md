@@ -7,4 +7,5 @@ Found by a model tester of hits under faults.
 - **Fix.** Within 1,000 passes of a change of verdict, the coordinator first asks the group's hosts that have no share. It asks them all, since nothing shows that an agent has just stalled. An answer now counts the passes that wait, so a later miss cannot take an earlier pass's number. A hit names a host that did not answer.
 - **Decision.** Stops, snapshots and `error --times` do not ask, since their threads would wait for a dead host. Far from a hit nothing is asked either, or a flood would wait for its share.
 - **Cost.** Such passes are listed a round trip later, and 5 s later once for each host that is away. Not measured.
-- **Test.** `TestAPassWaitsForAHostWhoseAgentIsAway`, `TestAHitNamesAHostOfItsGroupThatDidNotAnswer`.
+- **Open.** So those kinds can still pick a later pass, and so can any count once a host has been away for 5 s. The earlier pass is known only to that host, and a parked thread cannot wait for it unnoticed.
+- **Test.** `TestAPassWaitsForAHostWhoseAgentIsAway`, `TestAHitNamesAHostOfItsGroupThatDidNotAnswer`, and `TestAStopGoesToTheEarlierPassOfAHostWhoseAgentIsAway`, which is expected to fail.

@@ -5,4 +5,4 @@
 - **Cause:** The entry was written after that wait.
 - **Fix:** It is written straight after the revocation. A failover between those two commits still loses it, and the command then fails.
 - **Cost:** None.
-- **Test:** None yet. The tester's script passes.
+- **Test:** `TestALeaderThatIsLostAfterARevocationHasAuditedIt`, which is expected to fail.

@@ -6,5 +6,5 @@ Found by a model tester of hits under faults. It came with [another fix](agent-r
 - **Cause.** Each new count asked the lost host for 5 s. Meanwhile the live one had no share, so its misses were copied and used up the ration.
 - **Fix.** The poll leaves out a host that has already been silent or without a session for 5 s, and hits name it. A late pass has it asked only if the pass's own host joined or returned in the last 5 s, since one cut may just have ended for both.
 - **Cost.** Such a host's earlier passes are numbered when it is back, even if that is a moment later. Silence is the clock's word, so a host that loses only its datagrams is left out too.
-- **Left.** A poll that begins in the first 5 s of an absence still waits, as does such a late pass, with the same risk. That is read from the code.
-- **Test.** `TestANewCountDoesNotWaitForAHostThatWasLostEarlier`, `TestAnAbsenceCountsFromTheSilenceOrTheSessionsEnd`.
+- **Open.** A poll that begins in the first 5 s of an absence still waits, as does such a late pass, with the same risk.
+- **Test.** `TestANewCountDoesNotWaitForAHostThatWasLostEarlier`, `TestAnAbsenceCountsFromTheSilenceOrTheSessionsEnd`, and `TestAHostThatWasJustLostDelaysNoOthersShare`, which is expected to fail and shows the wait.

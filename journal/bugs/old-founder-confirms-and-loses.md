@@ -6,4 +6,4 @@
 - **Fix:** A lone coordinator that has a ticket changes nothing, and admits no new host, until a host from before its start has called or another coordinator has joined it. The only coordinator on Kubernetes now starts without a ticket once it has its key.
   A first fix let any host end the doubt if the disk knew of none, and still made tickets. A disk from before the first host could thus lose changes.
 - **Cost:** Such a coordinator refuses changes while all its hosts are away, or if it has none. A host that has heard no coordinator since the disk was copied still vouches for it, as for any lone coordinator.
-- **Test:** `TestAFounderOnItsLoneDiskConfirmsNothingUnheard`, `TestAFounderThatNoEarlierHostCallsConfirmsNothing`, `TestTheFounderOfTwoCatchesUpFromItsLoneDisk`.
+- **Test:** `TestAFounderOnItsLoneDiskConfirmsNothingUnheard`, `TestAFounderThatNoEarlierHostCallsConfirmsNothing`, `TestTheFounderOfTwoCatchesUpFromItsLoneDisk`, and `TestAFounderWhoseOnlyHostIsAsStaleConfirmsNothing`, which is expected to fail.

@@ -5,4 +5,4 @@
 - **Cause:** A lone coordinator's recovery [begins an era](recovery-lets-old-coordinators-win.md), and did so even when its ticket said that there may be others.
 - **Fix:** With a ticket it refuses to recover alone. The message about an old disk first advises starting the others.
 - **Cost:** One that really is alone needs a start without its ticket. With no ticket, `lull recover` is taken as the operator's word that any others are lost.
-- **Test:** `TestAFounderWithATicketDoesNotRecoverAlone`.
+- **Test:** `TestAFounderWithATicketDoesNotRecoverAlone`, and `TestAFounderWithNoTicketDoesNotRecoverWhileItsHostsKnowOfOthers`, which is expected to fail.

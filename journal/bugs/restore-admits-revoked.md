@@ -12,4 +12,4 @@ The coordinator then answers nothing (TestALoneCoordinatorAdmitsNoUserBeforeAHos
 **Tried.** Waiting for every known host after each restart closed the third row's test, and the other tests of revocations still passed. It was not kept: any restart with one host away would refuse every user and remote reader until
 an administrator forgets that host, and it was not run under the fault checks that expect answers then. It leaves the first two rows as they are.
 
-**Tests.** TestARestoredCoordinatorAdmitsNoRevokedHost and TestAHostThatMissedARevocationDoesNotVouchForAnOldDatabase in e2e/sharing, on three coordinators.
+**Tests.** TestARestoredCoordinatorAdmitsNoRevokedHost and TestAHostThatMissedARevocationDoesNotVouchForAnOldDatabase in e2e/sharing, on three coordinators. For a lone one, TestAnOldDiskWhoseOnlyHostIsAsStaleAdmitsNoRevokedUser, which is expected to fail.

@@ -1,0 +1,80 @@
+package sharing
+
+import (
+	"errors"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
+)
+
+// returnAsStaleAsFirstHost does something that the first host misses. The coordinator then returns with a disk from before, and only that host calls.
+func (c counters) returnAsStaleAsFirstHost(t *testing.T, missed func(), options ...string) {
+	crashAgent(t, c.Hosts[0])
+	putBack := rig.Must(c.Coordinator.CopyDisk())
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitProcesses(len(c.Hosts) - 1)
+	missed()
+	for _, aware := range c.Hosts[1:] {
+		crashAgent(t, aware)
+	}
+	rig.Check(t, putBack())
+	rig.Check(t, c.Coordinator.RestartWith(options...))
+	rig.Check(t, c.Hosts[0].Restart())
+	c.awaitProcesses(1)
+}
+
+func TestAnOldDiskWhoseOnlyHostIsAsStaleAdmitsNoRevokedUser(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	ada := c.Invite("ada", api.RoleDebug)
+	c.returnAsStaleAsFirstHost(t, func() { c.Admin.Do("revoke", "ada") })
+	var showed error
+	if _, err := ada.Run(t.Context(), "status"); err == nil {
+		showed = errors.New("the revoked ticket works")
+	}
+	knownbug.Expect(t, "restore-admits-revoked", showed)
+}
+
+func TestAFounderWithNoTicketDoesNotRecoverWhileItsHostsKnowOfOthers(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	founder := c.Coordinator
+	own := rig.User{Client: founder.Client, T: t}
+	putBack := rig.Must(founder.CopyDisk())
+	rig.Check(t, founder.Restart())
+	c.awaitProcesses(1)
+	rig.Check(t, c.AddCoordinators(t.Context(), 2))
+	c.awaitProcesses(1)
+	own.Do("break", "counter", "main.serve", "--log", "later")
+	for _, d := range c.Coordinators {
+		d.Crash()
+	}
+	rig.Check(t, putBack())
+	rig.Check(t, founder.RestartInPlaceOfTicket())
+	c.awaitRefusal(c.Hosts...)
+	var showed error
+	if _, err := own.Run(t.Context(), "recover"); err == nil {
+		showed = errors.New("it has begun an era, to which two sound disks give way")
+	}
+	knownbug.Expect(t, "recover-supersedes-two-sound-disks", showed)
+}
+
+func TestAFounderWhoseOnlyHostIsAsStaleConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	own := rig.User{Client: c.Coordinator.Client, T: t}
+	c.Invite("ada", api.RoleDebug)
+	c.returnAsStaleAsFirstHost(t, func() {
+		rig.Check(t, c.AddCoordinators(t.Context(), 2))
+		for _, d := range c.Coordinators {
+			d.Crash()
+		}
+	})
+	var showed error
+	if _, err := own.Run(t.Context(), "revoke", "ada"); err == nil {
+		showed = errors.New("it has confirmed a revocation, which it drops when the other two return")
+	}
+	knownbug.Expect(t, "old-founder-confirms-and-loses", showed)
+}
