@@ -92,3 +92,22 @@ func TestACodingAgentIsToldWhyItHasNoHit(t *testing.T) {
 	rig.Until(t, "a member cannot be armed", func() bool { return len(rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints[0].Unarmed) > 0 })
 	agent.use("wait_for_hit", object{"breakpoint": 1, "seconds": 1}, "No new hit", "not armed in")
 }
+
+func TestACodingAgentLeavesItsUsersOwnStopAlone(t *testing.T) {
+	s := startShop(t)
+	a := s.startCodingAgent("--allow-holds")
+	a.use("set_breakpoint", object{"group": "pricing", "location": quoteLocation, "kind": "stop"}, "Breakpoint 1")
+	price := s.order(1)
+	s.Wait()
+	s.Do("continue")
+	price()
+	s.Do("break", "pricing", quoteLocation, "--times", "1")
+	price = s.order(2)
+	s.Wait()
+	equal(t, "whether it is given its user's stop", strings.Contains(a.use("wait_for_hit", object{"breakpoint": 1}), "Read this stop"), false)
+	a.use("continue", object{}, "another client")
+	a.use("continue", object{}, "another client")
+	equal(t, "the fleet's state", s.status().State, api.Paused)
+	s.Do("continue")
+	price()
+}

@@ -17,6 +17,8 @@ type BackupPart struct {
 	Last bool   `json:"last"`
 	// Damaged, in the last part, names the files that were saved as they are, since no coordinator has a sound copy.
 	Damaged []string `json:"damaged,omitempty"`
+	// Storing, likewise, names the hits whose snapshots were still being stored, and which the backup may lack.
+	Storing []string `json:"storing,omitempty"`
 }
 
 // A Recovery says what the fleet goes on with.

@@ -134,6 +134,7 @@ func (c *coordinator) wire() {
 	}
 	c.importer = &restore.AuditImporter{Audit: c.audit, Tickets: c.tickets, IsSafe: c.hasThree}
 	c.saving = &restore.Backups{Ctx: c.ctx, Home: c.member.config.Home, DB: c.db, Key: c.member.issuer.KeyFile(), Audit: c.audit, Mend: c.blobs.Mend}
+	c.saving.AwaitStoring = c.taking.AwaitStoring
 	c.saving.LacksFiles = func() bool { return c.blobs.Lacks("") }
 	c.metrics = status.NewMetrics(c.status)
 }

@@ -44,6 +44,7 @@ parent-in-job true
 allocations 0
 refused-question true
 unanswered-question true
+stored-notice true
 sarama-has-metrics true
 sarama-list true
 kafkago-try-2 true

@@ -44,6 +44,8 @@ type Backups struct {
 	Audit *access.Audit
 	// LacksFiles reports whether this disk has yet to fetch some from the other coordinators.
 	LacksFiles func() bool
+	// AwaitStoring waits a while for snapshots that are on their way, and returns the hits of those that still are.
+	AwaitStoring func(context.Context) []string
 	// Mend replaces a file that is damaged, by its name in the home, if any coordinator has a sound copy.
 	Mend func(ctx context.Context, name string) (staysDamaged bool, err error)
 
@@ -53,6 +55,7 @@ type Backups struct {
 type stream struct {
 	*io.PipeReader
 	abandon *time.Timer
+	storing []string
 	damaged []string // the writer's own until the pipe has ended
 }
 
@@ -66,7 +69,7 @@ func (b *Backups) Read(ctx context.Context, id string) (api.BackupPart, error) {
 			return api.BackupPart{}, err
 		}
 		b.Audit.Note(access.CallerOf(ctx).Name, "backup", "")
-		id = b.begin()
+		id = b.begin(b.AwaitStoring(ctx))
 	}
 	found, ok := b.open.Load(id)
 	if !ok {
@@ -77,16 +80,16 @@ func (b *Backups) Read(ctx context.Context, id string) (api.BackupPart, error) {
 	data, err := io.ReadAll(io.LimitReader(s, partBytes))
 	part := api.BackupPart{ID: id, Data: data, Last: len(data) < partBytes}
 	if part.Last && err == nil {
-		part.Damaged = s.damaged
+		part.Damaged, part.Storing = s.damaged, s.storing
 	}
 	return part, err
 }
 
-func (b *Backups) begin() (id string) {
+func (b *Backups) begin(storing []string) (id string) {
 	id = rand.Text()
 	reader, writer := io.Pipe()
 	ctx, end := context.WithCancel(b.Ctx)
-	s := &stream{PipeReader: reader, abandon: time.AfterFunc(readTimeout, end)}
+	s := &stream{PipeReader: reader, storing: storing, abandon: time.AfterFunc(readTimeout, end)}
 	b.open.Store(id, s)
 	context.AfterFunc(ctx, func() {
 		b.open.Delete(id)

@@ -139,6 +139,34 @@ func (c *Service) awaitReadable(ctx context.Context) (storing []*backlog.Readabl
 	return storing
 }
 
+// AwaitStoring waits a while for the snapshots that are being stored now, and returns the hits of those that still are.
+func (c *Service) AwaitStoring(ctx context.Context) []string {
+	const period = 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, listingPatience)
+	defer cancel()
+	awaited := c.unstored()
+	for len(awaited) > 0 && ctx.Err() == nil {
+		notify.Sleep(ctx, period)
+		left := c.unstored()
+		awaited = slices.DeleteFunc(awaited, func(hit string) bool { return !slices.Contains(left, hit) })
+	}
+	return awaited
+}
+
+func (c *Service) unstored() (ids []string) {
+	for _, job := range c.Floor.Jobs() { // first, so that a job which ends meanwhile is seen one way or the other
+		if job.Kind != api.JobStep {
+			ids = append(ids, job.Hit)
+		}
+	}
+	for _, kept := range c.Snapshots.List() {
+		if hit := kept.Moments[0].Hit.ID; !c.IsSafe(kept) && !slices.Contains(ids, hit) {
+			ids = append(ids, hit)
+		}
+	}
+	return ids
+}
+
 // addStoring adds to a list the snapshots that it does not have yet.
 func (c *Service) addStoring(list []api.Snapshot, storing []*backlog.Readable) []api.Snapshot {
 	places := c.Backlog.Places()

@@ -17,6 +17,7 @@ func backupCommand() *cobra.Command {
 		File    string   `json:"file"`
 		Bytes   int      `json:"bytes"`
 		Damaged []string `json:"damaged,omitempty"`
+		Storing []string `json:"storing,omitempty"`
 	}
 	cmd := &cobra.Command{Use: "backup FILE", Short: "Save all that the coordinators store, the fleet's key included, while they run", Args: takes(1, 1)}
 	return reporting(cmd, func(in *invocation) (outcome, error) {
@@ -34,13 +35,16 @@ func backupCommand() *cobra.Command {
 			if err != nil {
 				return saved, fmt.Errorf("no backup was made: %w", err)
 			}
-			saved.Damaged = part.Damaged
+			saved.Damaged, saved.Storing = part.Damaged, part.Storing
 		}
 		return saved, draft.Commit(saved.File)
 	}, func(in *invocation, saved outcome) {
 		in.out.Linef("Saved %s. Keep it secret: it gives full access to the fleet.", saved.File)
 		for _, name := range saved.Damaged {
 			in.out.Linef("%s is damaged, and no coordinator has a sound copy, so the backup has it as it is.", name)
+		}
+		for _, hit := range saved.Storing {
+			in.out.Linef("Snapshot %s was still being stored, so the backup may lack it. Back up again once it is stored.", hit)
 		}
 	})
 }

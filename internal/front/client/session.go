@@ -56,7 +56,7 @@ func Open(ctx context.Context, c *rpc.Client) (*Session, error) {
 	changed, hits := make(chan struct{}, 1), make(chan api.Hit)
 	rejoined, stops := make(chan struct{}, 1), make(chan api.Hit, waitingStops)
 	s := &Session{Client: c, User: user, Changed: changed, Hits: hits, Rejoined: rejoined, debts: newDebts(past)}
-	s.settings = settings{confirmed: map[int]bool{}, doubtful: map[string]bool{}, hasDoubted: make(chan struct{}, 1)}
+	s.settings = settings{confirmed: map[int]bool{}, cleared: map[int]bool{}, doubtful: map[string]bool{}, hasDoubted: make(chan struct{}, 1)}
 	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.workers.Go(func() { s.watch(ctx, changed, rejoined) })
 	s.workers.Go(func() { s.clearStrays(ctx) })
@@ -75,6 +75,9 @@ func (s *Session) watch(ctx context.Context, changed, rejoined chan<- struct{}) 
 			signal(changed)
 		}
 		if err == nil {
+			if version == 0 { // the coordinator may have been restored since the last answer
+				signal(s.settings.hasDoubted)
+			}
 			if time.Since(heard) > api.WatchPeriod*3/2 {
 				signal(rejoined)
 			}

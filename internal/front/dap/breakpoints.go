@@ -104,11 +104,12 @@ func (a *adapter) replace(ctx context.Context, key string, specs []api.Breakpoin
 		}
 		current, views = append(current, b), append(views, b.view)
 	}
+	a.shareTraces(current, old)
 	for _, b := range old {
 		if b.fleetID == 0 {
 			continue
 		}
-		if _, err := api.Clear.Call(ctx, a.session.Client, api.ClearRequest{ID: b.fleetID}); err != nil && rpc.CodeOf(err) != rpc.NotFound {
+		if _, err := a.session.Clear(ctx, api.ClearRequest{ID: b.fleetID}); err != nil && rpc.CodeOf(err) != rpc.NotFound {
 			a.sayf("Breakpoint %d was not cleared: %v", b.fleetID, err)
 			current = append(current, b) // so that the next change tries again
 		}
@@ -133,6 +134,21 @@ func (a *adapter) differsByCondition(b *breakpoint, spec api.BreakpointSpec, all
 	return b.fleetID != 0 && a.same(b, spec) && !slices.ContainsFunc(all, func(other api.BreakpointSpec) bool {
 		return other.Location == spec.Location && other.Condition == spec.Condition
 	})
+}
+
+// shareTraces gives each new logpoint the Traces of the one that it replaces on its line, if any.
+func (a *adapter) shareTraces(current, replaced []*breakpoint) {
+	for _, b := range current {
+		if b.fleetID == 0 || b.spec.Log == "" || a.traces[b.fleetID] != nil {
+			continue
+		}
+		a.traces[b.fleetID] = client.Traces{}
+		for _, old := range replaced {
+			if traces := a.traces[old.fleetID]; traces != nil && old.view.Line == b.view.Line {
+				a.traces[b.fleetID] = traces
+			}
+		}
+	}
 }
 
 // recondition reports whether the fleet took a new condition. If not, setting the breakpoint anew says why.
@@ -228,6 +244,9 @@ func (a *adapter) armed() []*breakpoint {
 // reportHit shows a hit that did not stop the fleet.
 func (a *adapter) reportHit(ctx context.Context, hit api.Hit) {
 	if !a.session.Tells(hit) {
+		return
+	}
+	if traces := a.traces[hit.Breakpoint]; traces != nil && hit.Kind == api.HitLog && traces.Repeats(hit) {
 		return
 	}
 	if hit.Kind == api.HitSnapshot && hit.Kept {

@@ -3,6 +3,7 @@ package dap
 import (
 	"context"
 	"go/parser"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -46,11 +47,14 @@ func (s *stop) consoleScope(editors api.Scope) api.Scope {
 	return s.console.own
 }
 
+// assignment matches a line such as `b = 3`, `t += 1` or `n ++`. No command's arguments begin so.
+var assignment = regexp.MustCompile(`^\s*\w+\s+([-+*/%&|^<>:]{0,2}=|(\+\+|--)\s*$)`)
+
 // isCommand tells a command from an expression. Where a line may be either, such as `stack` or `p *x`, a variable of that name wins.
 // A lone letter is never a command, so that looking for a variable `c` cannot resume the fleet.
 func (a *adapter) isCommand(ctx context.Context, line string, scope api.Scope) bool {
 	words := strings.Fields(line)
-	if len(words) == 0 || !prompt.IsCommand(words[0]) || len(words) == 1 && len(words[0]) == 1 {
+	if len(words) == 0 || !prompt.IsCommand(words[0]) || len(words) == 1 && len(words[0]) == 1 || assignment.MatchString(line) {
 		return false
 	}
 	_, err := parser.ParseExpr(line)

@@ -89,7 +89,7 @@ func (a *adapter) switchBreakpoints(ctx context.Context, snapshot bool) error {
 				continue
 			}
 			if b.fleetID != 0 {
-				_, err := api.Clear.Call(ctx, a.session.Client, api.ClearRequest{ID: b.fleetID})
+				_, err := a.session.Clear(ctx, api.ClearRequest{ID: b.fleetID})
 				if err != nil && rpc.CodeOf(err) != rpc.NotFound {
 					return fmt.Errorf("breakpoint %d is as it was: %w", b.fleetID, err)
 				}

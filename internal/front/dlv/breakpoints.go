@@ -25,7 +25,7 @@ type breakpoint struct {
 	isForOneHit     bool               // the present one takes a snapshot, or counts only up to the next hit
 	earlierPasses   uint64             // before the present one
 	hasNewCondition bool               // the fleet has not run since that was set, so its stops were tested with the old one
-	lastTraces      map[string]api.Hit // by process: see repeatsTrace
+	lastTraces      client.Traces
 }
 
 // A breakpointView is Delve's Breakpoint. It has no address, since each build has its own.
@@ -130,7 +130,7 @@ func (s *session) createBreakpoint(ctx context.Context, in struct {
 		return nil, fmt.Errorf("a breakpoint is named %s already", view.Name)
 	}
 	view.ID, view.TotalHitCount = s.lastID+1, 0
-	b := &breakpoint{place: s.placeOf(location), lastTraces: map[string]api.Hit{}}
+	b := &breakpoint{place: s.placeOf(location), lastTraces: client.Traces{}}
 	err := s.arm(ctx, b, view)
 	if err != nil {
 		return nil, err
@@ -247,7 +247,7 @@ func (s *session) changeInFleet(ctx context.Context, b *breakpoint, view breakpo
 }
 
 func (s *session) disarm(ctx context.Context, fleetID int) error {
-	_, err := api.Clear.Call(ctx, s.rpc, api.ClearRequest{ID: fleetID})
+	_, err := s.fleet.Clear(ctx, api.ClearRequest{ID: fleetID})
 	if rpc.CodeOf(err) == rpc.NotFound {
 		return nil
 	}

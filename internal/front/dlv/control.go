@@ -189,7 +189,7 @@ func (s *session) resume(ctx context.Context) (state, error) {
 				s.Log.Hit(hit)
 			}
 		case hit.Kind == api.HitLog:
-			if !b.repeatsTrace(hit) {
+			if !b.lastTraces.Repeats(hit) {
 				return s.traced(b, hit), nil
 			}
 		case hit.Kind == api.HitSnapshot && !hit.LetGo:

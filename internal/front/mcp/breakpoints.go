@@ -55,7 +55,11 @@ func (a *agent) addBreakpointTools() {
 		if err != nil {
 			return err
 		}
-		return show(u, api.Clear, api.ClearRequest{ID: in.Breakpoint}, func(list api.BreakpointList) { u.out.Cleared(list.Breakpoints) })
+		list, err := u.session.Clear(u.ctx, api.ClearRequest{ID: in.Breakpoint})
+		if err == nil {
+			u.out.Cleared(list.Breakpoints)
+		}
+		return err
 	})
 }
 

@@ -74,7 +74,7 @@ func (a *agent) waitForHit(u use, in waitInput) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.isQueued {
-		return a.awaitTurn(ctx, u, f, func(state api.FleetState) bool { return u.isAtOwnHit(state) || state.Queued == 0 && !state.Stopping })
+		return a.awaitTurn(ctx, u, f, func(state api.FleetState) bool { return a.isAtOwnHit(u, state) || state.Queued == 0 && !state.Stopping })
 	}
 	request := func(wait bool) api.HitsRequest {
 		return api.HitsRequest{After: f.cursor, Breakpoint: in.Breakpoint, Undecided: true, Wait: wait}
@@ -120,7 +120,7 @@ func (a *agent) awaitTurn(ctx context.Context, u use, f *follower, isWanted func
 	if err != nil {
 		state, err = u.session.State(u.ctx)
 	}
-	if f.isQueued = err != nil || !u.isAtOwnHit(state) && (state.Queued > 0 || state.Stopping); err != nil {
+	if f.isQueued = err != nil || !a.isAtOwnHit(u, state) && (state.Queued > 0 || state.Stopping); err != nil {
 		return err
 	}
 	if a.writeState(u, state); f.isQueued {

@@ -17,9 +17,15 @@ const noStop = 1
 
 func (a *agent) step(u use, in stepInput) error {
 	request := api.StepRequest{Kind: api.StepKind(in.Kind), Stop: max(a.shownStop.Load(), noStop)}
-	failure := show(u, api.Step, request, func(state api.FleetState) { a.writeState(u, state) })
+	failure := show(u, api.Step, request, func(state api.FleetState) {
+		if u.session.Holds(state) { // also if the step has ended at its user's breakpoint
+			a.shownStop.Store(state.Stop)
+		}
+		a.writeState(u, state)
+	})
 	if failure != nil && request.Stop != noStop {
 		// A step that does not finish leaves a pause at no hit, which the agent must be able to end.
+		a.hasFailedStep.Store(true)
 		if state, err := u.session.State(u.ctx); err == nil && state.Hit == nil {
 			a.shownStop.Store(state.Stop)
 		}
@@ -39,8 +45,13 @@ func (a *agent) resume(u use, _ struct{}) error {
 	return err
 }
 
-func (u use) isAtOwnHit(state api.FleetState) bool {
-	return state.Hit != nil && state.Hit.Owner == u.session.User.Name
+// isAtOwnHit is false at a stop of the user's other clients, which have the agent's name.
+func (a *agent) isAtOwnHit(u use, state api.FleetState) bool {
+	if state.Hit == nil || state.Hit.Owner != u.session.User.Name {
+		return false
+	}
+	_, hasSet := a.followers.Load(state.Hit.Breakpoint)
+	return hasSet || state.Stop == a.shownStop.Load()
 }
 
 func (a *agent) writeState(u use, state api.FleetState) {
@@ -49,8 +60,15 @@ func (a *agent) writeState(u use, state api.FleetState) {
 		u.out.Holds(state.Holds)
 		return
 	}
+	isOwn := a.isAtOwnHit(u, state) || state.Stop == a.shownStop.Load() || state.Hit == nil && a.hasFailedStep.Load()
+	if state.State == api.Paused && !isOwn {
+		u.out.Linef("The fleet is stopped for another client, and not at your breakpoint.")
+		u.out.Holds(state.Holds)
+		return
+	}
 	a.shownStop.Store(state.Stop)
-	if u.out.State(state); u.isAtOwnHit(state) {
+	a.hasFailedStep.Store(false)
+	if u.out.State(state); a.isAtOwnHit(u, state) {
 		u.out.Linef("Read this stop as hit %s.", state.Hit.ID)
 	}
 }

@@ -40,6 +40,8 @@ type agent struct {
 	server    *sdk.Server
 	followers sync.Map      // of *follower, by each breakpoint that the agent has set
 	shownStop atomic.Uint64 // the last that the agent was told of, or zero
+	// hasFailedStep is whether a step has failed since. One that was cancelled leaves a pause that the agent has not seen.
+	hasFailedStep atomic.Bool
 
 	mu      sync.Mutex
 	session *client.Session // nil until a tool needs it, so that the fleet may start after the agent does

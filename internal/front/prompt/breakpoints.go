@@ -204,10 +204,13 @@ func (p *prompt) clearAll(ctx context.Context, _ string) error {
 }
 
 func (p *prompt) remove(ctx context.Context, request api.ClearRequest) error {
-	return show(ctx, p, api.Clear, request, func(list api.BreakpointList) {
-		for _, b := range list.Breakpoints {
-			p.forget(b.ID)
-		}
-		p.out.Cleared(list.Breakpoints)
-	})
+	list, err := p.session.Clear(ctx, request)
+	if err != nil {
+		return err
+	}
+	for _, b := range list.Breakpoints {
+		p.forget(b.ID)
+	}
+	p.out.Cleared(list.Breakpoints)
+	return nil
 }

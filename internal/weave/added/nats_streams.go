@@ -167,9 +167,12 @@ func (nc *Conn) lullWrite(text string) {
 // A subscription with wildcards may match those, also of other connections.
 func (nc *Conn) lullIsOwn(data []byte) bool {
 	arrived := &nc.ps.ma
+	// Only a question has a reply subject of its own. A stream's copy has one for its acknowledgement, and a consumer stalls without it.
+	if len(arrived.reply) > 0 {
+		return bytes.HasSuffix(arrived.reply, []byte(lullListSuffix))
+	}
 	if !bytes.HasSuffix(arrived.subject, []byte(lullListSuffix)) {
-		return bytes.HasSuffix(arrived.reply, []byte(lullListSuffix)) ||
-			string(arrived.subject) == "$JS.EVENT.ADVISORY.API" && bytes.Contains(data, []byte(`"request":"`+lullListBody+`"`))
+		return string(arrived.subject) == "$JS.EVENT.ADVISORY.API" && bytes.Contains(data, []byte(`"request":"`+lullListBody+`"`))
 	}
 	if arrived.hdr > 0 {
 		data = data[arrived.hdr:]

@@ -43,6 +43,7 @@ func useNATS(ctx context.Context, url string) {
 	}
 	showAllocations(ctx)
 	showQuestions(ctx)
+	showStoredNotice(ctx)
 }
 
 // A noisyContext has a Value that neither the program nor the library calls. Another might take a lock there.

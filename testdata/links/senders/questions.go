@@ -44,3 +44,24 @@ func publishesQuickly(answer string) bool {
 	check(asking.LastError())
 	return time.Since(start) < 150*time.Millisecond
 }
+
+// showStoredNotice prints whether a consumer gets all of a stream that has stored the server's notice of the hooks' question.
+func showStoredNotice(ctx context.Context) {
+	const stream, last = "notices", "last-notice"
+	js := must(conn.JetStream(nats.MaxWait(timeout)))
+	must(js.AddStream(&nats.StreamConfig{Name: stream, Subjects: []string{"$JS.EVENT.ADVISORY.API", last}}))
+	asking := must(nats.Connect(conn.ConnectedUrl(), nats.Timeout(timeout)))
+	defer asking.Close()
+	check(asking.Publish(ignored, nil))
+	for next, isStored := uint64(1), false; !isStored; check(ctx.Err()) {
+		if notice, err := js.GetMsg(stream, next); err == nil {
+			next, isStored = next+1, strings.Contains(string(notice.Data), `"subject":"$JS.API.STREAM.LIST"`)
+		}
+	}
+	stored, delivered := must(js.Publish(last, nil)).Sequence, uint64(1)
+	for consumer := must(js.SubscribeSync("", nats.BindStream(stream), nats.AckNone())); must(consumer.NextMsg(timeout)).Subject != last; {
+		delivered++
+	}
+	fmt.Println("stored-notice", delivered == stored)
+	check(js.DeleteStream(stream))
+}
