@@ -1,11 +1,13 @@
 package sharing
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -29,6 +31,20 @@ func TestAHostWithNoSessionIsNamedThoughItsClockIsHeard(t *testing.T) {
 	c.Network.CutCalls(c.Hosts[0].Name)
 	defer c.Network.Reset()
 	c.awaitNote("host h1 is silent")
+}
+
+func TestAHostIsNamedAsSoonAsItsCallsAreCut(t *testing.T) {
+	t.Parallel()
+	c := countersIn(t, fleettest.Config{Hosts: 1, Proxies: true})
+	c.Admin.Do("break", "counter", "main.serve", "--capture")
+	c.Network.CutCalls(c.Hosts[0].Name)
+	defer c.Network.Reset()
+	<-c.send(0, "word", "")
+	var showed error
+	if list, err := fleettest.Ask[api.HitList](t.Context(), c.Client, "hits"); err == nil && len(list.Hits)+len(list.Notes) == 0 {
+		showed = errors.New("the list lacks the hit, and has no note")
+	}
+	knownbug.Expect(t, "half-cut-host-unnamed-at-first", showed)
 }
 
 func (c counters) awaitNote(text string) {

@@ -112,6 +112,23 @@ func TestALeavingHostLeavesItsBuilds(t *testing.T) {
 	}
 }
 
+func TestAHostServesABuildThatItsDiskHasRefused(t *testing.T) {
+	t.Parallel()
+	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
+	builds := home.Home(c.Hosts[0].Home).AgentBuilds()
+	rig.Check(t, os.RemoveAll(builds))
+	rig.Check(t, os.WriteFile(builds, nil, 0o600)) // so every copy fails
+	c.launch(c.Hosts[0], "counter-1", counterProgram())
+	c.Admin.Do("break", "counter", "main.serve", "--capture")
+	c.Coordinator.Crash()
+	c.captureNewBuild()
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("the host is back", func(s api.Status) bool { return !s.Hosts[0].Silent })
+	if got := c.Admin.Print("word", "--hit", awaitHits(c.Admin, 1)[0].ID); got != `"first"` {
+		t.Errorf("word is %s", got)
+	}
+}
+
 func TestAnEmptyDatabasePrunesNoBuild(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--capture")

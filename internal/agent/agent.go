@@ -119,6 +119,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return a.governor.Sense(working) })
 	tasks.Go(func() error { return a.governor.Run(working) })
 	tasks.Go(func() error { return a.keepToRation(working) })
+	tasks.Go(func() error { return a.orders.KeepFiled(working) })
 	tasks.Go(a.hits.watchRings)
 	tasks.Go(func() error { return a.peers.FindSilent(working, a.unanswered) })
 	tasks.Go(func() error { return a.hits.watchRuns(working) })

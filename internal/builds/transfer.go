@@ -25,6 +25,11 @@ const partsInFlight = 8
 // Part reads a part of a binary, and closes the file.
 func Part(file *os.File, offset int64) (hostapi.BuildPart, error) {
 	defer file.Close()
+	return ReadPart(file, offset)
+}
+
+// ReadPart is Part, and leaves the file open.
+func ReadPart(file *os.File, offset int64) (hostapi.BuildPart, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return hostapi.BuildPart{}, err

@@ -6,6 +6,10 @@ Found by a model tester of the core. A pass missed its reader while the agent's 
 
 **Fix.** Any commit that takes over 2 s does. `lull status` names the disk, and `lull hits` the host.
 
-**Left.** Passes that need a reader still wait until the disk answers.
+The queue also makes a small write before it begins a backlog. While that hangs, passes stay in their rings and are offered to a reader again.
 
-**Test.** `TestAnyWriteThatStallsIsAProblem` in internal/agent/outbox.
+**Cost.** One more write for each backlog.
+
+**Left.** [Passes that are on the disk already](stored-passes-wait-for-failed-disk.md).
+
+**Test.** `TestAnyWriteThatStallsIsAProblem` in internal/agent/outbox, and `TestPassesThatMissTheirReaderDoNotWaitForAStalledDisk` in internal/agent/unread.

@@ -11,11 +11,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/notify"
-	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/target"
@@ -33,6 +33,7 @@ type Keeper struct {
 
 	kept   atomic.Pointer[[]target.BuildID]
 	copies sync.Map // by target.BuildID: a *copying
+	held   sync.Map // by target.BuildID: a *pinned that the disk has refused
 	stall  notify.Stall
 }
 
@@ -49,13 +50,18 @@ func Open(dir string, members *members.Table, changed func(), needed func() ([]s
 	return k
 }
 
-// Kept lists the copies.
+// Kept lists the copies, and the binaries that are held open in place of one.
 func (k *Keeper) Kept() []target.BuildID { return *k.kept.Load() }
 
 func (k *Keeper) list() {
 	var ids []target.BuildID
 	for _, kept := range k.store.List() {
 		ids = append(ids, kept.ID)
+	}
+	for id := range k.held.Range {
+		if !slices.Contains(ids, id.(target.BuildID)) {
+			ids = append(ids, id.(target.BuildID))
+		}
 	}
 	k.kept.Store(&ids)
 	k.changed()
@@ -85,7 +91,7 @@ func (k *Keeper) Part(ctx context.Context, request hostapi.BuildRequest) (hostap
 	k.awaitCopy(ctx, request.Build)
 	file, err := k.store.Get(request.Build)
 	if err != nil {
-		return hostapi.BuildPart{}, rpc.Errorf(rpc.NotFound, "its host no longer has it")
+		return k.heldPart(request)
 	}
 	return builds.Part(file, request.Offset)
 }
@@ -103,8 +109,9 @@ func (k *Keeper) keepSlowly(p *target.Local) *copying {
 	go func() {
 		defer close(c.done)
 		if err == nil {
-			defer binary.Close()
-			err = k.copy(slow, id, binary)
+			if err = k.copy(slow, id, binary); !errors.As(err, new(syscall.Errno)) || !k.hold(id, &binary) {
+				binary.Close()
+			}
 		}
 		if err != nil {
 			k.copies.Delete(id)
@@ -152,6 +159,15 @@ func pin(p *target.Local) (pinned, error) {
 	return pinned{file, was}, err
 }
 
+// check fails if the file may no longer have the build.
+func (p pinned) check() error {
+	now, err := p.Stat()
+	if err == nil && (!now.ModTime().Equal(p.was.ModTime()) || now.Size() != p.was.Size()) {
+		err = errors.New("its file was written to after its process had ended")
+	}
+	return err
+}
+
 // trickle copies a file at a slow pace until ctx ends, and then at full speed. Meanwhile it
 // syncs each piece, since one large sync could delay the services' own.
 func trickle(slow context.Context, to, from *os.File) error {
@@ -177,11 +193,7 @@ func (k *Keeper) copy(slow context.Context, id target.BuildID, binary pinned) er
 		if err := trickle(slow, copied, binary.File); err != nil {
 			return err
 		}
-		now, err := binary.Stat()
-		if err == nil && (!now.ModTime().Equal(binary.was.ModTime()) || now.Size() != binary.was.Size()) {
-			err = errors.New("its file was written to after its process had ended")
-		}
-		return err
+		return binary.check()
 	})
 	k.prune(id)
 	k.list()

@@ -144,6 +144,8 @@ func (d RunDir) recordFile(incarnation uint64) string {
 
 func (d RunDir) OrdersFile() string { return d.Path("orders") }
 
+func (d RunDir) EnrolmentFile() string { return d.Path("enrolment") }
+
 func (d RunDir) LossesFile() string { return d.Path("losses") }
 
 // Save lets a process go on after a failure, since only the next agent needs the record.

@@ -3,15 +3,19 @@ package orders
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
@@ -34,6 +38,10 @@ type Copy struct {
 	dir     members.RunDir
 	current atomic.Pointer[knownOrders]
 	settled atomic.Pointer[[]int] // see Forget
+
+	filing    sync.Mutex  // held while the run folder's file is written
+	isUnfiled atomic.Bool // the last such write has failed
+	changed   notify.Signal
 }
 
 type knownOrders struct {
@@ -81,12 +89,36 @@ func (o *Copy) Set(orders hostapi.Orders) {
 		next.followCleared(old, *cmp.Or(settled, new([]int)))
 		next.followConditions(old)
 	}
-	if err := members.WriteJSON(o.dir.OrdersFile(), next); err != nil {
+	o.filing.Lock()
+	if err := o.file(&next); err != nil {
 		slog.Warn("cannot keep a copy of the breakpoints beside the services", "error", err)
 		_ = os.Remove(o.dir.OrdersFile()) // an old copy would win over the disk's
 	}
 	o.current.Store(&next)
+	o.filing.Unlock()
+	o.changed.Broadcast()
 	o.db.UpdateBriefly(func(tx *store.Tx) { next.save(tx, old) }, func(error) {}) // the disk reports its own trouble, and the coordinator has them
+}
+
+// file needs the lock.
+func (o *Copy) file(known *knownOrders) error {
+	err := members.WriteJSON(o.dir.OrdersFile(), known)
+	o.isUnfiled.Store(err != nil)
+	return err
+}
+
+// refilePause is the time between attempts to write to a full run folder.
+const refilePause = 250 * time.Millisecond
+
+// KeepFiled writes the orders to the run folder once that has room again. It runs until ctx ends.
+func (o *Copy) KeepFiled(ctx context.Context) error {
+	for ctx.Err() == nil && o.changed.Until(ctx, o.isUnfiled.Load) == nil {
+		notify.Sleep(ctx, refilePause)
+		o.filing.Lock()
+		_ = o.file(o.current.Load()) // Set has warned
+		o.filing.Unlock()
+	}
+	return nil
 }
 
 func (k *knownOrders) save(tx *store.Tx, old *knownOrders) {

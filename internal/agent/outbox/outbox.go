@@ -43,6 +43,7 @@ type Outbox struct {
 	losses        *losses.Table
 	overdue       atomic.Int32 // writes; see unlessStalled
 	noting        sync.Mutex   // see noteBacklog
+	removing      sync.Mutex   // see removeWhenAble
 	Changed       notify.Signal
 	PassesChanged notify.Signal // of those that await their verdicts
 
@@ -151,14 +152,33 @@ func (o *Outbox) AddAndWait(ctx context.Context, records ...hostapi.HitRecord) e
 // Move stores hits that were kept elsewhere on this disk, in one write with the change that removes them there.
 // If the disk refuses, they go the usual way first, so a crash may repeat them.
 func (o *Outbox) Move(ctx context.Context, records []hostapi.HitRecord, remove func(*store.Tx)) error {
-	if err := o.save(records, remove); err == nil {
-		o.Touch()
+	areStored, err := o.addWith(ctx, records, remove)
+	if areStored && err != nil { // the hits behind these must not wait for room
+		go o.removeWhenAble(ctx, remove)
 		return nil
 	}
-	if err := o.AddAndWait(ctx, records...); err != nil {
-		return err
+	return err
+}
+
+// addWith stores hits and makes a change: in one write, or else in that order.
+func (o *Outbox) addWith(ctx context.Context, records []hostapi.HitRecord, change func(*store.Tx)) (areStored bool, _ error) {
+	if err := o.save(records, change); err == nil {
+		o.Touch()
+		return true, nil
 	}
-	return o.db.Update(remove)
+	if err := o.AddAndWait(ctx, records...); err != nil {
+		return false, err
+	}
+	return true, o.db.Update(change)
+}
+
+// removeWhenAble repeats a change until the disk takes it, or ctx ends. Only one is tried at a time.
+func (o *Outbox) removeWhenAble(ctx context.Context, remove func(*store.Tx)) {
+	o.removing.Lock()
+	defer o.removing.Unlock()
+	for ctx.Err() == nil && o.db.Update(remove) != nil {
+		notify.Sleep(ctx, DiskPause)
+	}
 }
 
 // Flush waits until the hits that are queued now are on a disk.

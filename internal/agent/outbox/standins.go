@@ -29,7 +29,10 @@ func (o *Outbox) AddUntilRestart(ctx context.Context, runs []hostapi.HitRecord) 
 			standIns.Put(tx, run.ID, run)
 		}
 	}
-	err := o.unlessStalled(func() error { return o.Move(ctx, runs, withdrawLater) })
+	err := o.unlessStalled(func() error {
+		_, err := o.addWith(ctx, runs, withdrawLater)
+		return err
+	})
 	if errors.Is(err, errStalled) {
 		return o.AddAndWait(ctx, runs...)
 	}

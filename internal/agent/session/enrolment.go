@@ -9,12 +9,12 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/statefile"
@@ -44,23 +44,35 @@ type Enrolment struct {
 	Commit hostapi.Commit `json:"commit,omitzero"`
 }
 
-// An enrolmentCopy is the enrolment in use, which is on disk too unless that has failed.
+// An enrolmentCopy is the enrolment in use, which is on disk too. If the disk has failed, it is in the run
+// folder instead: an agent that began with an earlier id or key would only have to restart again.
 type enrolmentCopy struct {
 	db   *store.DB
+	dir  members.RunDir
 	site hostapi.Site // of this agent
 
 	mu              sync.Mutex // taken before the disk's
 	current, posted Enrolment
 	hasFailed       atomic.Bool // some write has, and so the next edit writes again
+	writes          int         // that have been posted
+
+	filing     sync.Mutex // guards the run folder's file too
+	lastResult int        // the latest write that has ended
 }
 
 func openEnrolment(db *store.DB, h home.Home) (*enrolmentCopy, error) {
 	stored, err := enrolments.Load(db, enrolmentKey)
 	boot, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	container, containerErr := os.Readlink("/proc/self/ns/pid")
-	folder, folderErr := filepath.EvalSymlinks(string(h))
+	dir, folder, folderErr := members.RunDirOf(h)
 	site := hostapi.Site{Machine: strings.TrimSpace(string(boot)) + " " + container, Home: folder}
-	return &enrolmentCopy{db: db, site: site, current: stored, posted: stored}, cmp.Or(err, bootErr, containerErr, folderErr)
+	e := &enrolmentCopy{db: db, dir: dir, site: site, current: stored, posted: stored}
+	var unstored Enrolment
+	if members.ReadJSON(dir.EnrolmentFile(), &unstored) == nil {
+		e.current = unstored
+		e.hasFailed.Store(true)
+	}
+	return e, cmp.Or(err, bootErr, containerErr, folderErr)
 }
 
 func (e *enrolmentCopy) get() Enrolment {
@@ -75,7 +87,25 @@ func (e *enrolmentCopy) edit(change func(*Enrolment)) {
 	if change(&e.current); e.current != e.posted || e.hasFailed.Swap(false) {
 		posted := e.current
 		e.posted = posted
-		e.db.UpdateBriefly(func(tx *store.Tx) { enrolments.Put(tx, enrolmentKey, posted) }, func(err error) { e.hasFailed.CompareAndSwap(false, err != nil) })
+		e.writes++
+		write := e.writes
+		e.db.UpdateBriefly(func(tx *store.Tx) { enrolments.Put(tx, enrolmentKey, posted) }, func(err error) {
+			e.hasFailed.CompareAndSwap(false, err != nil)
+			e.fileIfRefused(write, posted, err)
+		})
+	}
+}
+
+// fileIfRefused takes the result of a write. Results may come out of order.
+func (e *enrolmentCopy) fileIfRefused(write int, posted Enrolment, err error) {
+	e.filing.Lock()
+	defer e.filing.Unlock()
+	if write < e.lastResult {
+		return
+	}
+	e.lastResult = write
+	if err == nil || members.WriteJSON(e.dir.EnrolmentFile(), posted) != nil {
+		_ = os.Remove(e.dir.EnrolmentFile()) // an old copy would win over the disk's
 	}
 }
 

@@ -181,7 +181,7 @@ func (q *Queue) Run(ctx context.Context) error {
 		if len(q.lanes) > 0 {
 			waiting, cancel = context.WithDeadline(ctx, nextAttempt)
 		}
-		q.store(q.readFresh(ctx, q.take(waiting)))
+		q.store(q.readUntilDiskAnswers(ctx, q.readFresh(ctx, q.take(waiting))))
 		cancel()
 	}
 	q.store(q.take(ctx))
@@ -253,6 +253,28 @@ func (q *Queue) readFresh(ctx context.Context, arrived []entry) (left []entry) {
 		fresh = fresh[len(batch):]
 	}
 	return append(left, fresh...)
+}
+
+// readUntilDiskAnswers keeps a backlog from beginning on a stalled disk, where every later pass would wait behind it.
+// Meanwhile the passes stay in their rings, and are offered to a reader again. It returns those that must still wait.
+func (q *Queue) readUntilDiskAnswers(ctx context.Context, left []entry) []entry {
+	if len(left) == 0 || len(q.lanes) > 0 {
+		return left
+	}
+	probing, answered := context.WithCancel(ctx)
+	defer answered()
+	same := q.backlog.Stored // an empty change would not reach the disk
+	q.config.DB.Post(func(tx *store.Tx) { everStored.Put(tx, "ever", same) }, func(error) { answered() })
+	for len(left) > 0 {
+		if notify.Sleep(probing, q.config.Retry); probing.Err() != nil {
+			break
+		}
+		q.mu.Lock()
+		left, q.waiting = append(left, q.waiting...), nil
+		q.mu.Unlock()
+		left = q.readFresh(ctx, left)
+	}
+	return left
 }
 
 // askAtLength is ask for a patience that fresh passes should not have to wait out.

@@ -1,0 +1,9 @@
+# After kills of an agent, the sums of undecided passes by reason are wrong
+
+Found by a model tester of disk and network faults. After tens of kills, "148 undecided" stood beside reasons that added up to 135. In another run, 410 stood beside 431. The list of hits was right.
+
+**Cause.** The sums are saved up to 100 ms after a pass, and apart from its record. A kill between the two writes loses the count, or has the next agent count the pass again.
+
+**Not tried.** Saving at once would still leave two writes. A fix must work out the sums from the listed passes.
+
+**Test.** `TestAnUndecidedPassStaysInItsSumThroughAKill` in internal/agent/losses expects the lost count.
