@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -25,6 +26,16 @@ func (c counters) returnAsStaleAsFirstHost(t *testing.T, missed func(), options 
 	c.awaitProcesses(1)
 }
 
+func TestALoneCoordinatorAdmitsNoUserBeforeEveryHostHasCalled(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 2)
+	ada := c.Invite("ada", api.RoleDebug)
+	c.returnAsStaleAsFirstHost(t, func() { c.Admin.Do("revoke", "ada") })
+	ada.Refused("waits for h2", "status")
+	rig.Check(t, c.Hosts[1].Restart())
+	c.awaitRefusal(c.Hosts[1])
+}
+
 func TestAnOldDiskWhoseOnlyHostIsAsStaleAdmitsNoRevokedUser(t *testing.T) {
 	t.Parallel()
 	c := countersOn(t, 1)
@@ -35,6 +46,18 @@ func TestAnOldDiskWhoseOnlyHostIsAsStaleAdmitsNoRevokedUser(t *testing.T) {
 		showed = errors.New("the revoked ticket works")
 	}
 	knownbug.Expect(t, "restore-admits-revoked", showed)
+}
+
+func TestAFounderConfirmsNothingBeforeEveryHostHasCalledOrIsForgotten(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 2)
+	ada, bob := c.Invite("ada", api.RoleDebug), c.Invite("bob", api.RoleDebug)
+	c.returnAsStaleAsFirstHost(t, func() {}, "--join", strings.TrimSpace(c.Admin.Do("invite", "--coordinator")))
+	c.Admin.Refused("each of its earlier hosts (h2", "revoke", "ada")
+	c.Admin.Do("forget", "h2")
+	c.Admin.Do("revoke", "ada")
+	ada.Refused("was revoked", "status")
+	bob.Do("status")
 }
 
 func TestAFounderWithNoTicketDoesNotRecoverWhileItsHostsKnowOfOthers(t *testing.T) {
@@ -54,11 +77,14 @@ func TestAFounderWithNoTicketDoesNotRecoverWhileItsHostsKnowOfOthers(t *testing.
 	rig.Check(t, putBack())
 	rig.Check(t, founder.RestartInPlaceOfTicket())
 	c.awaitRefusal(c.Hosts...)
-	var showed error
-	if _, err := own.Run(t.Context(), "recover"); err == nil {
-		showed = errors.New("it has begun an era, to which two sound disks give way")
+	own.Refused("knows of several coordinators", "recover")
+	if t.Failed() {
+		return
 	}
-	knownbug.Expect(t, "recover-supersedes-two-sound-disks", showed)
+	rig.Check(t, founder.RestartInPlaceOfTicket("--alone"))
+	if recovery := c.recoverWith(c.Hosts...); recovery.Breakpoints != 1 {
+		t.Errorf("it says %+v", recovery)
+	}
 }
 
 func TestAFounderWhoseOnlyHostIsAsStaleConfirmsNothing(t *testing.T) {

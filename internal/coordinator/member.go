@@ -45,6 +45,7 @@ type member struct {
 	mirror   *blobs.Mirror
 	floor    atomic.Pointer[floor.Floor] // the present term's
 	hosts    atomic.Pointer[hosts.Table] // likewise
+	inPause  atomic.Int32                // commands that began in a pause, and are under way
 	mayBeOld bool                        // the disk, as far as the next term knows
 	outdated atomic.Pointer[string]      // why the disk is old, from the term that has found that out
 }
@@ -183,7 +184,7 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 		Unanswered: m.hail,
 		CheckRoom:  m.checkRoom,
 		Hosts:      m.countHosts,
-		IsPaused:   m.isPaused,
+		IsPaused:   m.needsTerm,
 	})
 	m.front.member, m.front.isIssued, m.front.toLeader = m.Member, m.isIssued, rpc.NewTransport(peer.Coordinator)
 	return err
@@ -234,6 +235,17 @@ func (m *member) rememberRevocations(ctx context.Context) {
 		}
 	}
 }
+
+// noteCommand counts a command that may end a pause, until its reply has been written.
+func (m *member) noteCommand(ctx context.Context) {
+	if m.isPaused() {
+		m.inPause.Add(1)
+		context.AfterFunc(ctx, func() { m.inPause.Add(-1) })
+	}
+}
+
+// needsTerm reports whether the end of the term would end a pause, or fail the command that has ended one.
+func (m *member) needsTerm() bool { return m.isPaused() || m.inPause.Load() > 0 }
 
 func (m *member) isPaused() bool {
 	present := m.floor.Load()

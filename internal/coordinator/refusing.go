@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/admin"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/restore"
@@ -56,6 +57,8 @@ func (m *member) refuse(ctx context.Context, term *replica.Term, why string) (er
 	tickets.RecallRevocations()
 	inviter := &admin.Service{Address: m.address, Term: term, DB: term.DB, Tickets: tickets, Audit: audit}
 	refusal := &restore.Refusal{Why: why, DB: term.DB, Tickets: tickets, Invite: inviter.Invite, Done: end, IsAlone: m.IsAlone(), HasTicket: m.config.Join != ""}
+	hasLeftGroup := len(m.config.Home.Coordinators(m.issuer.Identity.Fingerprint)) > 1 // yet it was started with neither log nor ticket
+	refusal.OthersAreLost = m.config.Alone || m.config.Recover || hasLeftGroup
 	routes := refusal.Routes()
 	recovering, done := context.WithCancel(ctx)
 	go func() {
@@ -76,11 +79,15 @@ func (m *member) refuse(ctx context.Context, term *replica.Term, why string) (er
 
 // onceSure adds to a guard that a coordinator changes nothing while it may be one of several without knowing it.
 func (c *coordinator) onceSure(guard rpc.Guard) rpc.Guard {
+	return c.unless(c.recoveries.RefuseChange, guard)
+}
+
+func (c *coordinator) unless(refuse func(*intents.Orders, *hosts.Table) error, guard rpc.Guard) rpc.Guard {
 	return func(r *http.Request) (context.Context, error) {
 		ctx, err := guard(r)
 		if err != nil {
 			return ctx, err
 		}
-		return ctx, c.recoveries.RefuseInDoubt(c.orders.Get(), c.hosts)
+		return ctx, refuse(c.orders.Get(), c.hosts)
 	}
 }

@@ -79,7 +79,7 @@ func (c *coordinator) routes() http.Handler {
 	admin := c.userWith(api.RoleAdmin)
 	api.Invite.Handle(mux, limit, c.onceSure(admin), c.admin.Invite)
 	api.Revoke.Handle(mux, limit, c.onceSure(admin), c.admin.Revoke)
-	api.Forget.Handle(mux, limit, c.onceSure(admin), confirmed(c, c.admin.Forget))
+	api.Forget.Handle(mux, limit, c.unless(c.recoveries.RefuseInDoubt, admin), confirmed(c, c.admin.Forget))
 	api.ReportOutside.Handle(mux, hostapi.MaxRequestBytes, admin, c.status.ReportOutside)
 	api.CatchUp.Handle(mux, limit, c.onceSure(admin), c.admin.CatchUp)
 	api.GetAudit.Handle(mux, limit, admin, c.importer.GetAudit)
@@ -127,6 +127,7 @@ func (c *coordinator) routes() http.Handler {
 // confirmed makes a command wait for its entry in the audit log, if a group commits that. A lone coordinator goes on while its disk stalls.
 func confirmed[Request, Reply any](c *coordinator, handle func(context.Context, Request) (Reply, error)) func(context.Context, Request) (Reply, error) {
 	return func(ctx context.Context, request Request) (Reply, error) {
+		c.member.noteCommand(ctx)
 		reply, err := handle(ctx, request)
 		if !c.member.IsAlone() {
 			c.db.Settle()

@@ -64,6 +64,8 @@ type JoinRequest struct {
 	Commit    Commit    `json:"commit,omitzero"` // the last from a coordinator with this key
 	Inventory Inventory `json:"inventory"`
 	Backups   []string  `json:"backups,omitempty"` // that the host keeps
+	// Coordinators has their addresses, if the host has ever heard of several.
+	Coordinators []string `json:"coordinators,omitempty"`
 }
 
 // LeaveRequest takes a host off the roster.

@@ -3,6 +3,6 @@
 - **Found by:** a model tester of the operator's tools.
 - **How it showed:** The leader was lost while `lull revoke` waited for a silent host. The ticket stayed revoked.
 - **Cause:** The entry was written after that wait.
-- **Fix:** It is written straight after the revocation. A failover between those two commits still loses it, and the command then fails.
+- **Fix:** The revocation and its entry are one commit.
 - **Cost:** None.
-- **Test:** `TestALeaderThatIsLostAfterARevocationHasAuditedIt`, which is expected to fail.
+- **Test:** `TestALeaderThatIsLostAfterARevocationHasAuditedIt`.

@@ -4,6 +4,6 @@ Found by `TestASecondCoordinatorWaitsForTheEndOfAPause`, in one of two runs on b
 
 **Cause.** A second coordinator's join ends the lone term. It did so while that command was storing its audit entry.
 
-**Fix.** The join waits for 2 s after it last found the fleet paused, which is as long as a write may take before its disk counts as stalled. Any other command that meets a first join can still fail so.
+**Fix.** The join waits until each command that began in the pause has been answered. A first fix waited for 2 s, which only narrowed the race. A command that meets a first join while the fleet runs can still fail so, as in any failover.
 
-**Test.** The same, which has passed in each run since.
+**Test.** The same, and `TestAJoinWaitsForTheReplyToTheCommandThatEndsAPause`.

@@ -5,5 +5,7 @@
 - **Cause:** Its own home's user was exempt from waiting for a host to vouch for the disk.
 - **Fix:** A lone coordinator that has a ticket changes nothing, and admits no new host, until a host from before its start has called or another coordinator has joined it. The only coordinator on Kubernetes now starts without a ticket once it has its key.
   A first fix let any host end the doubt if the disk knew of none, and still made tickets. A disk from before the first host could thus lose changes.
-- **Cost:** Such a coordinator refuses changes while all its hosts are away, or if it has none. A host that has heard no coordinator since the disk was copied still vouches for it, as for any lone coordinator.
-- **Test:** `TestAFounderOnItsLoneDiskConfirmsNothingUnheard`, `TestAFounderThatNoEarlierHostCallsConfirmsNothing`, `TestTheFounderOfTwoCatchesUpFromItsLoneDisk`, and `TestAFounderWhoseOnlyHostIsAsStaleConfirmsNothing`, which is expected to fail.
+  One host that was as stale as the disk then still ended the doubt. Users' changes now wait for every host that the disk knows. `lull forget` and new hosts wait only for the first.
+- **Cost:** Such a coordinator refuses changes while any of its hosts is away and not forgotten, or if it has none.
+- **Open:** If every host that the disk knows is as stale, nothing within reach differs from a founder that nobody has joined yet. To refuse that one's changes would also refuse its hosts, and the tickets with which others join. A founder with no ticket looks like any lone coordinator, whose own home's user does not wait.
+- **Test:** `TestAFounderOnItsLoneDiskConfirmsNothingUnheard`, `TestAFounderThatNoEarlierHostCallsConfirmsNothing`, `TestTheFounderOfTwoCatchesUpFromItsLoneDisk`, `TestAFounderConfirmsNothingBeforeEveryHostHasCalledOrIsForgotten`, and `TestAFounderWhoseOnlyHostIsAsStaleConfirmsNothing`, which is expected to fail.

@@ -290,7 +290,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error
 	var recalled chan error // while a recall is awaited
 	var sent hitcount.Report
 	var told hostapi.Unoffered
-	unstored := c.unstored
+	unstored := c.recallUnstored()
 	// With --times alone, as every snapshot has, the coordinator gives no shares. So such a count is silent until its first pass,
 	// which spares a write for each host. An older one still reports, since a new coordinator waits to hear from every host.
 	asked := isNew && c.Times > 0 && c.HitCondition == everyPass

@@ -13,7 +13,8 @@ import (
 )
 
 // A lone coordinator with a full disk numbers hits in its memory. Each takes a place under --times, so their host
-// names them in its next session. They are kept in the run folder, in case the agent restarts too.
+// names them in its next session. They are kept in the run folder, in case the agent restarts too,
+// and on the host's disk, in case it reboots. That disk may be the full one.
 
 func (c *count) unstoredFile() string {
 	return c.table.config.Dir.Path(fmt.Sprintf("unstored-%x", c.Key))
@@ -24,6 +25,14 @@ func (c *count) loadUnstored() {
 	if err := members.ReadJSON(c.unstoredFile(), &c.unstored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot read the hits that the coordinator has yet to store", "error", err)
 	}
+}
+
+// recallUnstored returns those that a new session names. After a reboot only the disk has them.
+func (c *count) recallUnstored() []hostapi.HitRecord {
+	if len(c.unstored) == 0 {
+		c.unstored = c.table.config.Outbox.Unstored(c.Key)
+	}
+	return c.unstored
 }
 
 // noteUnstored keeps the hits that the coordinator has only in its memory, until it has stored a write.
@@ -45,8 +54,10 @@ func (c *count) noteUnstored(request hostapi.CountRequest, reply hostapi.CountRe
 	if err := members.WriteJSON(c.unstoredFile(), c.unstored); err != nil {
 		slog.Warn("cannot save the hits that the coordinator has yet to store", "error", err)
 	}
+	c.table.config.Outbox.AddUnstored(c.Key, c.unstored[had:])
 }
 
 func (c *count) removeUnstored() {
+	c.table.config.Outbox.DropUnstored(c.Key)
 	_ = os.Remove(c.unstoredFile()) // there is seldom one, and the coordinator ignores hits that it has
 }

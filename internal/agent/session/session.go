@@ -176,6 +176,7 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 		PID: os.Getpid(), Address: s.address(), Fingerprint: s.Identity.Fingerprint, Session: secret,
 		Boot: ThisBoot(), Memory: s.config.Host.Memory(), Advertised: s.config.Advertise != "",
 		Site: s.enrolment.site, Orders: orders, Commit: old.Commit, Inventory: s.config.Host.Inventory(), Backups: s.Backups.Names(),
+		Coordinators: s.config.Home.Coordinators(s.ticket.Coordinator),
 	})
 	if err != nil {
 		return err

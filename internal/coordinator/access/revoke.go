@@ -86,14 +86,14 @@ func (c *Tickets) Revoke(owner api.User, orders *hostapi.Orders) {
 	orders.Revocations[c.revocationName(owner.Role, owner.Name)]++ // all that format 1 looks at, should the fleet go back to it
 }
 
-// refuseUnvouched fails while the disk may be an old one, and none of the hosts that it knows has called to show whether it is.
+// refuseUnvouched fails while the disk may be an old one, and some host that could show it has yet to call.
 func (c *Tickets) refuseUnvouched(claim ticket.Claim) error {
-	if claim.Name == Administrator || c.Recoveries.Vouched() {
+	if claim.Name == Administrator {
 		return nil
 	}
 	orders := c.Orders.Get()
-	if unheard := c.Recoveries.Unheard(orders, c.Hosts); len(unheard) > 0 {
-		return rpc.Errorf(rpc.Unavailable, "the coordinator has restarted, and cannot tell which tickets still hold until a host calls it; "+
+	if unheard := c.Recoveries.Awaited(orders, c.Hosts); len(unheard) > 0 {
+		return rpc.Errorf(rpc.Unavailable, "the coordinator has restarted, and cannot tell which tickets still hold until each of its hosts has called; "+
 			"try again, or run `lull forget` in the coordinator's home for those that are gone (it waits for %s)", hosts.NameSome(unheard))
 	}
 	return nil

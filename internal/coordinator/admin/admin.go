@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net"
 	"slices"
@@ -127,12 +128,16 @@ func (c *Service) Revoke(ctx context.Context, owner api.User) (api.Revocation, e
 		}
 	}
 	slices.Sort(result.Hosts)
-	c.Roster.Change(func(orders *hostapi.Orders) { c.Tickets.Revoke(owner, orders) })
 	detail := owner.Name
 	if owner.Role == api.RoleHost {
 		detail = strings.TrimSpace("host tickets " + owner.Name)
 	}
-	c.Audit.Note(access.CallerOf(ctx).Name, "revoke", detail) // before the waits, which the term may not outlast
+	user := access.CallerOf(ctx).Name
+	c.Roster.Change(func(orders *hostapi.Orders) { c.Tickets.Revoke(owner, orders) }, access.AppendAudit(user, "revoke", detail))
+	c.DB.Settle()
+	if err := c.DB.Trouble(); err != nil {
+		slog.Error("the audit log may lack an entry", "user", user, "action", "revoke", "detail", detail, "error", err)
+	}
 	var doubt error
 	if owner.Role != api.RoleHost {
 		// This also takes the breakpoints that do not name their ticket, and waits for the fleet to run.

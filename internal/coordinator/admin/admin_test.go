@@ -1,12 +1,10 @@
 package admin
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/base/store/storetest"
@@ -45,9 +43,7 @@ func TestALeaderThatIsLostAfterARevocationHasAuditedIt(t *testing.T) {
 		t.Error("the next leader has no revocation")
 	}
 	next := access.Audit{DB: disk}
-	var showed error
 	if got := must.Get(next.GetAudit(ctx, api.AuditRequest{})).Entries; len(got) != 1 || got[0].User != "ada" || got[0].Action != "revoke" {
-		showed = fmt.Errorf("the next leader's audit log has %+v", got)
+		t.Errorf("the next leader's audit log has %+v", got)
 	}
-	knownbug.Expect(t, "failover-loses-audit-of-revoke", showed)
 }

@@ -69,7 +69,8 @@ func (b *Book) Get() *Orders { return b.current.Load() }
 
 // Change edits a copy of the orders, stores it, and returns its version. The edit must
 // replace any map that it changes. If a lone coordinator's disk is full or stalls, the agents' copies have to do.
-func (b *Book) Change(edit func(*hostapi.Orders)) uint64 {
+// Any writes in also share the transaction.
+func (b *Book) Change(edit func(*hostapi.Orders), also ...func(*store.Tx)) uint64 {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	old := b.Get()
@@ -81,7 +82,7 @@ func (b *Book) Change(edit func(*hostapi.Orders)) uint64 {
 	}
 	next.Changed = max(next.Changed+1, time.Now().UnixMilli())
 	b.stalled = b.stalled && b.isSaving()
-	b.save(next)
+	b.save(next, also...)
 	if b.InGroup {
 		<-b.saving
 		if b.saved.Load() != next.Version { // the term is over, and its replies say so
@@ -109,10 +110,15 @@ func (b *Book) Retry() {
 }
 
 // save begins a write. The caller holds b.writing.
-func (b *Book) save(orders *Orders) {
+func (b *Book) save(orders *Orders, also ...func(*store.Tx)) {
 	earlier, done := b.saving, make(chan struct{})
 	b.saving = done
-	b.db.Post(func(tx *store.Tx) { ordersTable.Put(tx, "orders", orders.Orders) }, func(err error) {
+	b.db.Post(func(tx *store.Tx) {
+		Store(tx, orders.Orders)
+		for _, write := range also {
+			write(tx)
+		}
+	}, func(err error) {
 		defer close(done)
 		if <-earlier; err == nil {
 			b.saved.Store(orders.Version)

@@ -116,9 +116,6 @@ func (m *Member) admit(ctx context.Context, address string) (api.None, error) {
 // makeRoom ends a lone term, so that the next one has a log. The newcomer asks again.
 func (t *Term) makeRoom(address string, newcomer answer) error {
 	if t.member.isPaused() {
-		t.pausedAt = time.Now()
-	}
-	if time.Since(t.pausedAt) < stallLimit { // the command that has ended a pause may still be writing
 		return rpc.Errorf(rpc.Conflict, "the fleet is paused, and its second coordinator joins once it runs again")
 	}
 	if newcomer.Last.Index == 0 { // see abandonJoin

@@ -38,7 +38,6 @@ type Term struct {
 	before Mark
 
 	changing sync.Mutex // held through a change of the members
-	pausedAt time.Time  // when a joiner last found the fleet paused; under changing
 }
 
 // A Mark names a commit. Unlike an index, it is never used again, even by a member that starts from an old disk.

@@ -38,6 +38,8 @@ type Refusal struct {
 	Why       string
 	DB        *store.DB
 	Tickets   *access.Tickets
+	// OthersAreLost is the operator's word that no other coordinator will return.
+	OthersAreLost bool
 	// Invite makes a ticket. After a lost key, the hosts need new ones before they can call.
 	Invite func(context.Context, api.InviteRequest) (api.Invitation, error)
 	// Done is called once a recovery has been answered.
@@ -128,6 +130,17 @@ func (r *Refusal) AwaitHost(ctx context.Context) {
 var errMayHaveCompany = rpc.Errorf(rpc.Conflict, "the coordinator has a ticket, so others may have all that its disk lacks, and a recovery would supersede that; "+
 	"start them, or if it is the only coordinator, start it without the ticket and recover then")
 
+// refuseKnownCompany is errMayHaveCompany for a founder, which needs no ticket. The caller holds r.mu.
+func (r *Refusal) refuseKnownCompany() error {
+	for _, name := range slices.Sorted(maps.Keys(r.offers)) {
+		if known := r.offers[name].Coordinators; len(known) > 1 && r.IsAlone && !r.OthersAreLost {
+			return rpc.Errorf(rpc.Conflict, "host %s knows of several coordinators (%s), which may have all that this disk lacks, and a recovery would supersede that; "+
+				"start them, or if they are gone for good, start this one with --alone and recover then", name, hosts.NameSome(known))
+		}
+	}
+	return nil
+}
+
 // Recover begins a new era with the newest orders that the hosts have. Done follows when ctx ends.
 func (r *Refusal) Recover(ctx context.Context) (api.Recovery, error) {
 	if r.IsAlone && r.HasTicket {
@@ -138,6 +151,9 @@ func (r *Refusal) Recover(ctx context.Context) (api.Recovery, error) {
 	defer r.mu.Unlock()
 	if r.recovered || ctx.Err() != nil {
 		return api.Recovery{}, cmp.Or(ctx.Err(), errRecovered)
+	}
+	if err := r.refuseKnownCompany(); err != nil {
+		return api.Recovery{}, err
 	}
 	var result api.Recovery
 	err := r.DB.Update(func(tx *store.Tx) {

@@ -102,6 +102,7 @@ func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, addres
 	link.Ticket = r.config.Caller(ctx).Claim
 	r.naming.Lock()
 	defer r.naming.Unlock()
+	r.config.Recoveries.Awaited(r.config.Orders.Get(), r.config.Hosts) // so that users do not wait for a newcomer's session to begin
 	mayLack := r.mayLackHosts()
 	r.noteReturn(name, request)
 	r.Change(func(orders *hostapi.Orders) {

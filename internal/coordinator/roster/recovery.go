@@ -37,6 +37,7 @@ type Recoveries struct {
 	invited atomic.Bool // the coordinator has a ticket
 	vouched atomic.Bool // some host from before has found nothing missing
 	called  atomic.Bool // some host has called
+	sure    atomic.Bool // every host from before has found nothing missing, or is off the roster
 }
 
 // Await waits until the hosts have had time to join.
@@ -61,6 +62,27 @@ func (r *Recoveries) Unheard(orders *intents.Orders, table *hosts.Table) (names 
 // Vouched reports whether some host from before the start has joined.
 func (r *Recoveries) Vouched() bool { return r.vouched.Load() }
 
+// Awaited is Unheard until that has once been empty with a host's word. A host that joins later knows nothing about the disk.
+func (r *Recoveries) Awaited(orders *intents.Orders, table *hosts.Table) []string {
+	if r.sure.Load() {
+		return nil
+	}
+	unheard := r.Unheard(orders, table)
+	if len(unheard) == 0 && len(orders.Roster.ByID) > 0 && r.Vouched() {
+		r.sure.Store(true)
+	}
+	return unheard
+}
+
+// RefuseChange is RefuseInDoubt, but also waits for the other hosts, since the first to call may be as stale as the disk.
+func (r *Recoveries) RefuseChange(orders *intents.Orders, table *hosts.Table) error {
+	err := r.RefuseInDoubt(orders, table)
+	if unheard := r.Awaited(orders, table); err == nil && len(unheard) > 0 && r.invited.Load() {
+		return errInDoubt("another coordinator or each of its earlier hosts (" + hosts.NameSome(unheard) + "; `lull forget` those that are gone)")
+	}
+	return err
+}
+
 // RefuseInDoubt fails for a lone coordinator with a ticket, until a host from before its start has called. Other coordinators may have
 // joined it since its disk was written, and it would drop any change when it hears from them. A new host knows nothing about that.
 func (r *Recoveries) RefuseInDoubt(orders *intents.Orders, table *hosts.Table) error {
@@ -71,6 +93,10 @@ func (r *Recoveries) RefuseInDoubt(orders *intents.Orders, table *hosts.Table) e
 	if unheard := r.Unheard(orders, table); len(unheard) > 0 {
 		awaited += " or one of its earlier hosts (" + hosts.NameSome(unheard) + ")"
 	}
+	return errInDoubt(awaited)
+}
+
+func errInDoubt(awaited string) error {
 	return rpc.Errorf(rpc.Unavailable, "the coordinator has a ticket, but its disk knows of no other coordinator and may be old, "+
 		"so it changes nothing until %s calls it; if it is the only coordinator, start it without the ticket", awaited)
 }

@@ -146,17 +146,17 @@ func hostID(roster hostapi.Registry[hostapi.Member], name string) int {
 }
 
 // Change edits the orders, and tells the clock which hosts came and went.
-func (r *Roster) Change(edit func(*hostapi.Orders)) {
-	if before, after := r.change(edit); intents.Difference(before, after).Revocations {
+func (r *Roster) Change(edit func(*hostapi.Orders), also ...func(*store.Tx)) {
+	if before, after := r.change(edit, also...); intents.Difference(before, after).Revocations {
 		r.config.Revoked(before, after)
 	}
 }
 
-func (r *Roster) change(edit func(*hostapi.Orders)) (before, after *intents.Orders) {
+func (r *Roster) change(edit func(*hostapi.Orders), also ...func(*store.Tx)) (before, after *intents.Orders) {
 	r.enrolling.Lock()
 	defer r.enrolling.Unlock()
 	before = r.config.Orders.Get()
-	r.config.Orders.Change(edit)
+	r.config.Orders.Change(edit, also...)
 	after = r.config.Orders.Get()
 	if intents.Difference(before, after).Revocations {
 		r.shutOutRevoked(after)
