@@ -104,3 +104,16 @@ func TestAFounderWhoseOnlyHostIsAsStaleConfirmsNothing(t *testing.T) {
 	}
 	knownbug.Expect(t, "old-founder-confirms-and-loses", showed)
 }
+
+func TestAHostThatWasLostOnAFullDiskIsNamedAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 2)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	rig.FillDisk(t, c.Coordinator.Pid)
+	<-c.send(0, "refused", "")
+	crashAgent(t, c.Hosts[0])
+	c.Admin.Do("forget", "h1")
+	c.Admin.Do("break", "counter", "main.serve", "--log", "h2 has the new roster")
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitNote("host h1 was lost")
+}

@@ -39,6 +39,16 @@ func (r *Roster) noteLoss(host string) {
 	r.storeLoss(Loss{host, time.Now()})
 }
 
+// noteLossesSince notes the hosts that left or rebooted between a stored roster and orders that a full disk refused. Nothing says how they left.
+func (r *Roster) noteLossesSince(stored hostapi.Registry[hostapi.Member], later hostapi.Orders) {
+	for id, member := range stored.ByID {
+		now, stays := later.Roster.ByID[id]
+		if !later.Intents.IsBlank() && (!stays || member.Boot.ID != "" && member.Boot != now.Boot) {
+			r.storeLoss(Loss{member.Name, time.Now()})
+		}
+	}
+}
+
 // storeLoss tries until the disk has room. Meanwhile lists of hits fail.
 func (r *Roster) storeLoss(loss Loss) {
 	r.config.DB.Post(func(tx *store.Tx) {
