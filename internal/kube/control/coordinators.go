@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +45,7 @@ type coordinatorPod struct {
 	core.Pod
 	outdated bool
 	away     bool // another node has its home
+	homeless bool // the node with its home has been deleted
 	cordoned bool // the node with its home takes no new pod
 	waiting  bool // it has had its time to join, and is not ready
 }
@@ -51,6 +53,10 @@ type coordinatorPod struct {
 // toReplace returns the pods that can be deleted now, with no risk to the fleet's state.
 func toReplace(sets []apps.StatefulSet, pods []core.Pod, nodes map[string]*core.Node, now time.Time) []coordinatorPod {
 	var all []coordinatorPod
+	isLabelled := func(node *core.Node) bool {
+		return slices.ContainsFunc(pods, func(pod core.Pod) bool { return hasHome(node, &pod) })
+	}
+	usesLabels := slices.ContainsFunc(slices.Collect(maps.Values(nodes)), isLabelled) // not with claims, nor in the fifth release
 	for _, set := range sets {
 		at := slices.IndexFunc(pods, func(pod core.Pod) bool { return meta.IsControlledBy(&pod, &set) })
 		if at < 0 || pods[at].DeletionTimestamp != nil || set.Status.ObservedGeneration < set.Generation {
@@ -59,9 +65,10 @@ func toReplace(sets []apps.StatefulSet, pods []core.Pod, nodes map[string]*core.
 		pod := coordinatorPod{Pod: pods[at]}
 		pod.outdated = pod.Labels[apps.StatefulSetRevisionLabel] != set.Status.UpdateRevision
 		pod.waiting = !isReady(&pod.Pod) && now.Sub(pod.CreationTimestamp.Time) > joinTime
+		pod.homeless = usesLabels && slices.ContainsFunc(pod.Spec.Volumes, func(v core.Volume) bool { return v.HostPath != nil })
 		for _, node := range nodes {
-			if node.Labels[kube.HomeLabel+pod.Labels[kube.CoordinatorLabel]] != "" {
-				pod.away, pod.cordoned = node.Name != pod.Spec.NodeName, node.Spec.Unschedulable
+			if hasHome(node, &pod.Pod) {
+				pod.homeless, pod.away, pod.cordoned = false, node.Name != pod.Spec.NodeName, node.Spec.Unschedulable
 			}
 		}
 		all = append(all, pod)
@@ -89,7 +96,11 @@ func toReplace(sets []apps.StatefulSet, pods []core.Pod, nodes map[string]*core.
 
 // hasState also holds for a pod that waits on its own disk, as a new release does until a second coordinator has it too.
 func (pod coordinatorPod) hasState() bool {
-	return isReady(&pod.Pod) || pod.waiting && !pod.away && isRunning(&pod.Pod)
+	return isReady(&pod.Pod) || pod.waiting && !pod.away && !pod.homeless && isRunning(&pod.Pod)
+}
+
+func hasHome(node *core.Node, pod *core.Pod) bool {
+	return node.Labels[kube.HomeLabel+pod.Labels[kube.CoordinatorLabel]] != ""
 }
 
 func compareFlags(a, b bool) int {

@@ -17,21 +17,23 @@ import (
 func TestCoordinatorsAreReplacedOnlyWhileTheStateIsSafe(t *testing.T) {
 	now := time.Now()
 	for fleet, want := range map[string]string{
-		"ready, ready, ready":                      "",
-		"old ready, old ready, old ready":          "a",
-		"old ready cordoned, old ready, old ready": "b",
-		"old ready deleted, old ready, old ready":  "",
-		"young, old ready, old ready":              "",
-		"away, old ready, old ready":               "", // it is still copying
-		"ready, old ready, old ready":              "b",
-		"waits, old ready, old ready":              "b", // a new release needs two
-		"pending, old ready, old ready":            "",  // the new image is faulty
-		"old ready, old ready, old pending":        "c", // and it is rolled back
-		"away, away, waits":                        "ab",
-		"away young, away young, waits":            "",
-		"away":                                     "a",
-		"away cordoned":                            "",
-		"old ready":                                "a",
+		"ready, ready, ready":                              "",
+		"old ready, old ready, old ready":                  "a",
+		"old ready cordoned, old ready, old ready":         "b",
+		"old ready deleted, old ready, old ready":          "",
+		"young, old ready, old ready":                      "",
+		"away, old ready, old ready":                       "",  // it is still copying
+		"homeless, old ready, old ready":                   "",  // it is copying too, and its last node has been deleted
+		"homeless, old ready homeless, old ready homeless": "b", // the fifth release labels no node
+		"ready, old ready, old ready":                      "b",
+		"waits, old ready, old ready":                      "b", // a new release needs two
+		"pending, old ready, old ready":                    "",  // the new image is faulty
+		"old ready, old ready, old pending":                "c", // and it is rolled back
+		"away, away, waits":                                "ab",
+		"away young, away young, waits":                    "",
+		"away":                                             "a",
+		"away cordoned":                                    "",
+		"old ready":                                        "a",
 	} {
 		var sets []apps.StatefulSet
 		var pods []core.Pod
@@ -42,15 +44,17 @@ func TestCoordinatorsAreReplacedOnlyWhileTheStateIsSafe(t *testing.T) {
 			pod := core.Pod{Spec: core.PodSpec{NodeName: name}, ObjectMeta: meta.ObjectMeta{
 				Name: name, Labels: map[string]string{kube.CoordinatorLabel: name}, OwnerReferences: []meta.OwnerReference{{UID: set.UID, Controller: new(true)}},
 			}}
+			pod.Spec.Volumes = []core.Volume{{VolumeSource: core.VolumeSource{HostPath: &core.HostPathVolumeSource{}}}}
 			pod.Status.ContainerStatuses = []core.ContainerStatus{{State: core.ContainerState{Running: &core.ContainerStateRunning{}}}}
 			nodes[name] = &core.Node{ObjectMeta: meta.ObjectMeta{Name: name, Labels: map[string]string{kube.HomeLabel + name: "true"}}, Spec: core.NodeSpec{Unschedulable: is("cordoned")}}
 			for trait, give := range map[string]func(){
-				"old":     func() { set.Status.UpdateRevision = "new" },
-				"ready":   func() { pod.Status.Conditions = []core.PodCondition{{Type: core.PodReady, Status: core.ConditionTrue}} },
-				"deleted": func() { pod.DeletionTimestamp = &meta.Time{} },
-				"young":   func() { pod.CreationTimestamp = meta.NewTime(now) },
-				"away":    func() { pod.Spec.NodeName = "empty" },
-				"pending": func() { pod.Status.ContainerStatuses = nil },
+				"old":      func() { set.Status.UpdateRevision = "new" },
+				"ready":    func() { pod.Status.Conditions = []core.PodCondition{{Type: core.PodReady, Status: core.ConditionTrue}} },
+				"deleted":  func() { pod.DeletionTimestamp = &meta.Time{} },
+				"young":    func() { pod.CreationTimestamp = meta.NewTime(now) },
+				"away":     func() { pod.Spec.NodeName = "empty" },
+				"homeless": func() { delete(nodes, name) },
+				"pending":  func() { pod.Status.ContainerStatuses = nil },
 			} {
 				if is(trait) {
 					give()

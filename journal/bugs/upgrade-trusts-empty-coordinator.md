@@ -1,0 +1,11 @@
+# A move to new nodes lost a stored snapshot once the old nodes were deleted
+
+Found by a model tester of Kubernetes. `helm upgrade` moved the coordinators to a new pool, and each old node was deleted as it fell empty. The controller replaced one every 20 s, though none had caught up.
+
+**Cause.** It took a pod that is not ready to be waiting on its own disk, unless another node had its label. The label goes with a deleted node.
+
+**Fix.** While any coordinator has a label, one that has none counts as empty until it is ready.
+
+**Left.** The fifth release labels no node, so the upgrade from it must not also move the coordinators.
+
+**Test.** `TestCoordinatorsAreReplacedOnlyWhileTheStateIsSafe` in internal/kube/control.
