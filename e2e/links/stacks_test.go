@@ -245,7 +245,7 @@ func checkPools(f *fleet) {
 	f.Admin.Do("break", "relay", "main.leaf")
 	for _, route := range []string{
 		"pool-batch:door", "reassigned:a", "wrapped:a", "paired:a", "flushed:a", "copied:a",
-		"kept-mapped:a", "kept-behind:a", "kept-listed:a", "kept-queued:a", "kept-last:a",
+		"kept-mapped:a", "kept-behind:a", "kept-listed:a", "kept-queued:a", "kept-last:a", "kept-fetched:a", "kept-replaced:a", "kept-called:a",
 	} {
 		_, first := f.send(route, followed(route)...)
 		_, second := f.send(route, followed(route)...)

@@ -368,6 +368,18 @@ func lullResume(before *LullInbound) {
 	lullReturnTo(gp, before)
 }
 
+// lullLeaveFetcher is lullResume for a function that may hand another message's data to its caller, which then works for neither.
+//
+//go:linkname lullLeaveFetcher
+func lullLeaveFetcher(before *LullInbound) {
+	if lullWork() == before {
+		return
+	}
+	if lullResume(before); lullWork() == before { // a panic puts that off
+		lullDrop()
+	}
+}
+
 func lullReturnTo(gp *g, before *LullInbound) {
 	r := gp.lull.Record
 	lullTurnTo(gp, before)

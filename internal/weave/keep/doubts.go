@@ -18,11 +18,8 @@ func (m *messageEditor) doubt(body *ast.BlockStmt) (edited bool) {
 		unnamed   bool
 	}
 	var uses []use
-	all, isAssigned := map[types.Object]bool{}, false
+	all, isAssigned := map[types.Object]bool{}, m.mayReplaceMessage(body)
 	ast.Inspect(body, func(node ast.Node) bool {
-		if assignment, ok := node.(*ast.AssignStmt); ok {
-			isAssigned = isAssigned || slices.ContainsFunc(assignment.Lhs, func(e ast.Expr) bool { return m.messageNamed(e) != nil })
-		}
 		for _, stmt := range statementsOf(node) {
 			if !is[*ast.CaseClause](stmt) && !is[*ast.CommClause](stmt) {
 				variables, unnamed := m.messagesIn(stmt)
@@ -50,6 +47,22 @@ func (m *messageEditor) doubt(body *ast.BlockStmt) (edited bool) {
 		}
 	}
 	return edited
+}
+
+// mayReplaceMessage reports whether a function, a literal in it or a callee may put another message in a variable.
+func (m *messageEditor) mayReplaceMessage(body *ast.BlockStmt) bool {
+	var places []ast.Expr
+	for node := range ast.Preorder(body) {
+		switch node := node.(type) {
+		case *ast.AssignStmt:
+			places = append(places, node.Lhs...)
+		case *ast.RangeStmt:
+			places = append(places, node.Key, node.Value)
+		case *ast.UnaryExpr:
+			places = append(places, withoutAddress(node))
+		}
+	}
+	return slices.ContainsFunc(places, func(e ast.Expr) bool { return m.messageNamed(e) != nil })
 }
 
 // beginsTurn reports whether the head of an if, a switch or a for declares a message

@@ -18,7 +18,7 @@ var standard = importer.Default()
 // editsOfTurn returns the text that is added to a package whose consumer has this turn.
 func editsOfTurn(t *testing.T, turn string) string {
 	const start = `package p
-import ("bytes"; "container/heap"; "encoding/json"; "fmt"; "net/http"; "os"; "sync"; "text/template")
+import ("bufio"; "bytes"; "container/heap"; "encoding/json"; "fmt"; "net/http"; "os"; "sync"; "text/template")
 type Msg struct{ Data []byte }
 func (*Msg) LullMessage() {}
 type order struct{ user string }
@@ -36,12 +36,21 @@ type table struct{ last map[string]order }
 func (t *table) get(user string) order { return t.last[user] }
 func (t *table) set(user string, o order) { t.last[user] = o }
 func next(c chan *Msg) string { m := <-c; return string(m.Data) }
+type envelope struct{ last *Msg }
+type handler func(string)
+func subscribe(c chan *Msg, h handler) { for m := range c { h(string(m.Data)) } }
+func logged(h handler) handler { return func(s string) { h(s) } }
+type router struct{ handlers map[string]handler }
+func (r router) route(m *Msg) { h := r.handlers[""]; h(string(m.Data)) }
+func all(c chan *Msg) func(func(string) bool) { return func(yield func(string) bool) { for m := range c { yield(string(m.Data)) } } }
+func once(s string) func(func(string) bool) { return func(yield func(string) bool) { yield(s) } }
 func work(string)
 func notify(any, string) {}
 func request() (*Msg, error)
 var (
 	waiting queue; ranks ranked; text bytes.Buffer; previous order; batch [2]order; later func(); seen sync.Map; names map[string]string
 	counts map[string]int; shop site; orders ledger; report page; layout *template.Template
+	box envelope; backlog chan order; encoder = json.NewEncoder(&text); buffered = bufio.NewWriter(bufio.NewWriter(&text))
 	_, _ = fmt.Sprint, os.Stderr
 )
 func consume(messages chan *Msg) {
@@ -106,17 +115,32 @@ func TestATurnThatKeepsNoOthersDataStaysWithItsMessage(t *testing.T) {
 	}
 }
 
-// wrongCredit returns an error if a turn stays with its message to its end.
-func wrongCredit(t *testing.T, turn string) error {
-	if added := editsOfTurn(t, turn); strings.Contains(added, "lullDrop()") || strings.Contains(added, "Doubt()") {
-		return nil
-	}
-	return fmt.Errorf("%q stays with its message", turn)
-}
-
 func TestATurnThatWorksOnOthersDataLeavesItsMessage(t *testing.T) {
-	knownbug.Expect(t, "helpers-message-credited-to-first", wrongCredit(t, "work(next(messages))"))
-	knownbug.Expect(t, "batched-work-credited-to-last-message", wrongCredit(t, "slot := &batch[1]\nslot.user = o.user\nwork(batch[0].user)"))
+	const flush = "{ kept = append(kept, s); work(kept[0]) }"
+	for turn, ends := range map[string]bool{
+		"slot := &batch[1]\nslot.user = string(m.Data)\nwork(batch[0].user)":                      true,
+		"slot := &batch[1]\nslot.user = string(m.Data)\nwork(fmt.Sprint(batch))":                  true,
+		"batch[1].user = string(m.Data)\nwork(batch[0].user)":                                     true,
+		"batch[1].user = string(m.Data)\nwork(fmt.Sprint(batch[0]))":                              true,
+		"slot := &batch[1]\nslot.user = string(m.Data)\nwork(slot.user + o.user)":                 false,
+		"backlog <- o\nwork(o.user)":                                                              false,
+		"backlog <- o\nwork((<-backlog).user)":                                                    true,
+		"encoder.Encode(o)\nwork(text.String())":                                                  true,
+		"fmt.Fprint(buffered, o)\nwork(text.String())":                                            true,
+		"text.Reset()\nencoder.Encode(o)\nwork(text.String())":                                    false,
+		"var b bytes.Buffer\ne := json.NewEncoder(&b)\ne.Encode(o)\nwork(b.String())":             false,
+		"var kept []string\nsubscribe(messages, func(s string) " + flush + ")":                    true,
+		"var kept []string\nsubscribe(messages, logged(func(s string) " + flush + "))":            true,
+		"var kept []string\n_ = router{map[string]handler{o.user: func(s string) " + flush + "}}": true,
+		"var kept []string\nfor s := range all(messages) " + flush:                                true,
+		"var kept []string\nfor s := range once(o.user) " + flush:                                 false,
+		"var kept []string\nadd := func(s string) " + flush + "\nadd(o.user)":                     false,
+		"subscribe(messages, func(s string) { var kept []string; " + flush + " })":                false,
+	} {
+		if added := editsOfTurn(t, turn); strings.Contains(added, "lullDrop()") != ends {
+			t.Errorf("%q: want ends=%v, got %s", turn, ends, added)
+		}
+	}
 }
 
 // Only the running program knows whether the second is a reply, which is no work of its own.

@@ -21,6 +21,9 @@ func lullWork() lullUnsafe.Pointer
 //go:linkname lullResume runtime.lullResume
 func lullResume(before lullUnsafe.Pointer)
 
+//go:linkname lullLeaveFetcher runtime.lullLeaveFetcher
+func lullLeaveFetcher(before lullUnsafe.Pointer)
+
 //go:linkname lullTook runtime.lullTook
 func lullTook()
 
@@ -80,8 +83,12 @@ func (m *messageEditor) function(head ast.Node, signature *ast.FuncType, body *a
 	m.noteTaken(take, arguments...)
 	m.loopsIn(body, false)
 	doubts, recalls := m.doubt(body), m.recall(body, nil)
-	if doubts || recalls || take != "" || m.scopes > scopes {
-		code := m.onLineOf(head, body.Lbrace+1, "defer lullResume(lullWork()); "+take+"; ")
+	if isFetcher, mayTurn := m.stores.fetchers[body]; doubts || recalls || take != "" || m.scopes > scopes || mayTurn && !isFetcher {
+		leave := "lullResume"
+		if isFetcher {
+			leave = "lullLeaveFetcher"
+		}
+		code := m.onLineOf(head, body.Lbrace+1, "defer "+leave+"(lullWork()); "+take+"; ")
 		m.early = slices.Insert(m.early, at, Edit{At: body.Lbrace + 1, Text: code})
 	}
 	if take != "" {

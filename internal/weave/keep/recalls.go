@@ -3,14 +3,38 @@ package keep
 // These edits end the work on a message where code reads from a store. See stores.go.
 
 import (
+	"cmp"
 	"go/ast"
 	"go/token"
 	"go/types"
 	"slices"
 )
 
+// A spot is a cell as the source reaches it. To overwrite a field of one value leaves that field of all others.
+type spot struct {
+	cell  cell
+	owner string
+}
+
+func (m *messageEditor) spotOf(place ast.Expr) spot {
+	switch place := ast.Unparen(place).(type) {
+	case *ast.StarExpr:
+		return m.spotOf(place.X)
+	case *ast.SelectorExpr:
+		return spot{cellOf(m.Info, place), types.ExprString(place.X)}
+	}
+	return spot{cell: cellOf(m.Info, place)}
+}
+
+// isFresh reports whether a place has been overwritten, or is the same field of a value of this turn.
+func (m *messageEditor) isFresh(place ast.Expr, fresh []spot) bool {
+	at, root := m.spotOf(place), rootOf(place)
+	isOwn := root != nil && !m.stores.lasting[cellOf(m.Info, root)]
+	return slices.ContainsFunc(fresh, func(s spot) bool { return s == at || s.cell == at.cell && (isOwn || s.owner == "") })
+}
+
 // recall edits the statements under a node, and reports whether it changed any. The fresh stores have been overwritten in this turn.
-func (m *messageEditor) recall(root ast.Node, fresh []cell) (edited bool) {
+func (m *messageEditor) recall(root ast.Node, fresh []spot) (edited bool) {
 	ast.Inspect(root, func(node ast.Node) bool {
 		list := statementsOf(node)
 		if len(m.stores.places) == 0 || is[*ast.FuncLit](node) {
@@ -42,7 +66,7 @@ func loopBodyOf(node ast.Node) *ast.BlockStmt {
 	return nil
 }
 
-func (m *messageEditor) recallBefore(stmt ast.Stmt, fresh []cell) bool {
+func (m *messageEditor) recallBefore(stmt ast.Stmt, fresh []spot) bool {
 	if is[*ast.CaseClause](stmt) || is[*ast.CommClause](stmt) || !m.readsStore(stmt, fresh) {
 		return false
 	}
@@ -51,32 +75,32 @@ func (m *messageEditor) recallBefore(stmt ast.Stmt, fresh []cell) bool {
 }
 
 // overwritten returns the stores that have nothing of an earlier turn's after a statement.
-func (m *messageEditor) overwritten(stmt ast.Stmt, fresh []cell) (cells []cell) {
+func (m *messageEditor) overwritten(stmt ast.Stmt, fresh []spot) (spots []spot) {
 	switch stmt := stmt.(type) {
 	case *ast.AssignStmt:
 		for _, place := range stmt.Lhs {
 			if stmt.Tok == token.ASSIGN && !is[*ast.IndexExpr](place) && !m.extends(stmt) && !m.readsStore(stmt, fresh) {
-				cells = append(cells, cellOf(m.Info, place))
+				spots = append(spots, m.spotOf(place))
 			}
 		}
 	case *ast.ExprStmt:
 		if call, ok := stmt.X.(*ast.CallExpr); ok {
 			if method, ok := call.Fun.(*ast.SelectorExpr); ok && method.Sel.Name == "Reset" {
-				cells = append(cells, cellOf(m.Info, method.X))
+				spots = append(spots, m.spotOf(method.X))
 			}
 		}
 	}
-	return cells
+	return spots
 }
 
 // decoded returns the variables that a statement's calls overwrite, outside its blocks.
-func (m *messageEditor) decoded(stmt ast.Stmt) (cells []cell) {
+func (m *messageEditor) decoded(stmt ast.Stmt) (spots []spot) {
 	ast.Inspect(stmt, func(node ast.Node) bool {
 		switch node := node.(type) {
 		case *ast.CallExpr:
 			for _, f := range fillsOf(m.Info, node, m.Path) {
 				if f.replaces {
-					cells = append(cells, cellOf(m.Info, f.place))
+					spots = append(spots, m.spotOf(f.place))
 				}
 			}
 		case *ast.IfStmt:
@@ -86,7 +110,7 @@ func (m *messageEditor) decoded(stmt ast.Stmt) (cells []cell) {
 		}
 		return true
 	})
-	return cells
+	return spots
 }
 
 // keysTested returns the keys of a look-up that keeps only its flag, as "_, ok := seen[key]" does. It is nil for other statements.
@@ -113,15 +137,25 @@ func (m *messageEditor) extends(stmt *ast.AssignStmt) bool {
 }
 
 // readsStore reports whether a statement, outside its blocks, may use what an earlier message left.
-func (m *messageEditor) readsStore(stmt ast.Stmt, fresh []cell) (reads bool) {
+func (m *messageEditor) readsStore(stmt ast.Stmt, fresh []spot) (reads bool) {
 	var visit func(ast.Node) bool
 	onlyWritten := map[ast.Node]bool{}
+	fields := map[*ast.Ident]ast.Expr{}
+	inPart := map[token.Pos]bool{} // the ends of the lists of which no whole element is read
+	notePart := func(e ast.Expr) {
+		if element, ok := e.(*ast.IndexExpr); ok {
+			inPart[element.X.End()] = true
+		}
+	}
 	visit = func(node ast.Node) bool {
 		if onlyWritten[node] {
 			return false
 		}
 		switch node := node.(type) {
 		case *ast.AssignStmt:
+			if value := withoutAddress(node.Rhs[0]); value != node.Rhs[0] {
+				notePart(value)
+			}
 			if keys := m.keysTested(node); keys != nil {
 				eachNode(keys, visit)
 				return false
@@ -130,6 +164,8 @@ func (m *messageEditor) readsStore(stmt ast.Stmt, fresh []cell) (reads bool) {
 				eachNode(node.Rhs[0].(*ast.CallExpr).Args[1:], visit)
 				return false
 			}
+		case *ast.SendStmt:
+			onlyWritten[node.Chan] = true
 		case *ast.IncDecStmt:
 			return false
 		case *ast.BinaryExpr: // to compare a value is not to work on it
@@ -151,9 +187,13 @@ func (m *messageEditor) readsStore(stmt ast.Stmt, fresh []cell) (reads bool) {
 				eachNode(node.Args, visit)
 				return false
 			}
+		case *ast.SelectorExpr:
+			fields[node.Sel] = node
+			notePart(node.X)
 		case *ast.Ident:
 			c := cellOf(m.Info, node)
-			reads = reads || m.Uses[node] != nil && m.stores.places[c] && !slices.Contains(fresh, c)
+			isKept := m.stores.places[c] || m.stores.lists[c] && !inPart[node.End()]
+			reads = reads || m.Uses[node] != nil && isKept && !m.isFresh(cmp.Or(fields[node], ast.Expr(node)), fresh)
 		}
 		e, isExpr := node.(ast.Expr)
 		return (!isExpr || !isMeasure(e)) && inHead(node, visit)
@@ -179,5 +219,5 @@ func isPayload(typ types.Type) bool {
 
 // isCurrent reports whether a value comes from the message in hand.
 func (m *messageEditor) isCurrent(value ast.Expr) bool {
-	return slices.ContainsFunc(flowReader{Info: m.Info}.sources(value), func(c cell) bool { return m.stores.current[c] })
+	return hasAny(m.stores.current, flowReader{Info: m.Info}.sources(value))
 }

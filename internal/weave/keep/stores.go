@@ -50,10 +50,15 @@ func spread(set map[cell]bool, graphs ...graph) map[cell]bool {
 	return set
 }
 
+func hasAny(set map[cell]bool, cells []cell) bool {
+	return slices.ContainsFunc(cells, func(c cell) bool { return set[c] })
+}
+
 // A write puts values in a place, which is a store if its root outlasts a turn.
 type write struct {
 	from        []cell
 	place, root cell
+	list        cell // the place is a field of one of its elements
 	isWhole     bool // the place is the root itself
 }
 
@@ -65,12 +70,19 @@ type flows struct {
 	outer, given               map[cell]bool // variables that a turn uses from outside, and the other arguments of a message's function
 	writes                     []write
 	methods                    map[string][]*types.Func // the package's own, by name
+	outerFields                map[cell]bool            // those that a turn reaches from an outer or a given variable
+	elements                   graph                    // from a pointer to the lists whose element it points to
+	callbacks
+	writers
 }
 
 // stores is what the edits need of a package's flows.
 type stores struct {
-	places  map[cell]bool // with the functions that return what those have
-	current map[cell]bool // variables that may have the current message's data, and never a store's
+	places   map[cell]bool           // with the functions that return what those have
+	current  map[cell]bool           // variables that may have the current message's data, and never a store's
+	lasting  map[cell]bool           // variables that outlast a turn, or refer into one that does
+	lists    map[cell]bool           // those whose elements have a field that is a store
+	fetchers map[*ast.BlockStmt]bool // see findFetchers
 }
 
 func findStores(path string, shards []*shard) stores {
@@ -85,18 +97,35 @@ func findStores(path string, shards []*shard) stores {
 	if !hasMessages {
 		return stores{}
 	}
-	f := &flows{path, graph{}, graph{}, graph{}, graph{}, graph{}, map[cell]bool{}, map[cell]bool{}, nil, methodsOf(shards)}
+	f := &flows{
+		path: path, assigned: graph{}, passed: graph{}, returned: graph{}, aliases: graph{}, aliased: graph{}, elements: graph{},
+		outer: map[cell]bool{}, given: map[cell]bool{}, outerFields: map[cell]bool{}, methods: methodsOf(shards),
+		callbacks: callbacks{map[cell]*callback{}, graph{}, map[cell][][]cell{}, graph{}},
+		writers:   writers{wraps: graph{}, buffers: map[cell]cell{}},
+	}
 	for _, s := range shards {
 		for _, file := range s.files {
 			ast.PreorderStack(file, nil, flowReader{f, s.Info}.visit)
 		}
 	}
+	f.passToCallbacks()
+	f.writeToBuffers()
 	// Results come first, so that a helper which is given a message's data does not seem to return that to its other callers.
 	data := spread(spread(map[cell]bool{anyMessage: true}, f.assigned, f.returned), f.assigned, f.passed)
+	for code := f.takeCallbackTurn(data); code != nil; code = f.takeCallbackTurn(data) {
+		in := slices.IndexFunc(shards, func(s *shard) bool { return s.has(code.Pos()) })
+		flowReader{f, shards[in].Info}.turn(code, false)
+	}
+	fetchers, lists := f.findFetchers(shards, data), map[cell]bool{}
 	maps.Copy(f.given, f.outer)
 	lasting, places := spread(f.given, f.aliases), map[cell]bool{}
 	for _, w := range f.writes {
-		if (f.outer[w.root] || lasting[w.root] && !w.isWhole) && slices.ContainsFunc(w.from, func(c cell) bool { return data[c] }) {
+		if (f.outer[w.root] || lasting[w.root] && !w.isWhole) && hasAny(data, w.from) {
+			for name := range spread(map[cell]bool{w.root: true}, f.aliased) {
+				for _, list := range append(slices.Clip(f.elements[name]), w.list) {
+					lists[list] = list != token.NoPos
+				}
+			}
 			places[w.place] = true
 			if !f.outer[w.place] { // it may be another name for the store
 				maps.Copy(places, spread(map[cell]bool{w.place: true}, f.aliased))
@@ -109,7 +138,7 @@ func findStores(path string, shards []*shard) stores {
 			places[function] = true
 		}
 	}
-	return stores{places, data}
+	return stores{places, data, lasting, lists, fetchers}
 }
 
 func methodsOf(shards []*shard) map[string][]*types.Func {
@@ -151,6 +180,7 @@ func (r flowReader) visit(node ast.Node, around []ast.Node) bool {
 			r.assign(node.Names[i], node.Values[min(i, len(node.Values)-1)])
 		}
 	case *ast.RangeStmt:
+		r.noteIteration(node)
 		r.assign(node.Key, node.X)
 		r.assign(node.Value, node.X)
 	case *ast.SendStmt:
@@ -158,11 +188,40 @@ func (r flowReader) visit(node ast.Node, around []ast.Node) bool {
 	case *ast.ReturnStmt:
 		for _, value := range node.Results {
 			r.returned.add(r.sources(value), functionAround(around))
+			r.held.add(r.functionsIn(value), resultsOf(functionAround(around)))
 		}
 	case *ast.CallExpr:
 		r.call(node)
+		r.noteCallOfValue(node)
+		r.pour(node)
+	case *ast.CompositeLit:
+		r.structure(node)
+	case *ast.FuncDecl:
+		r.noteFunction(node.Name.Pos(), node, r.TypeOf(node.Name))
+	case *ast.FuncLit:
+		r.noteFunction(node.Pos(), node, r.TypeOf(node))
 	}
 	return true
+}
+
+// structure notes the functions and the writers that a literal puts in fields.
+func (r flowReader) structure(literal *ast.CompositeLit) {
+	typ := r.TypeOf(literal)
+	if pointer, ok := typ.(*types.Pointer); ok { // its & is left out
+		typ = pointer.Elem()
+	}
+	if !isKnown(typ) {
+		return
+	}
+	fields, ok := typ.Underlying().(*types.Struct)
+	for i := 0; ok && i < min(len(literal.Elts), fields.NumFields()); i++ {
+		field, value := fields.Field(i).Pos(), literal.Elts[i]
+		if keyed, ok := value.(*ast.KeyValueExpr); ok {
+			field, value = cellOf(r.Info, keyed.Key), keyed.Value
+		}
+		r.held.add(r.functionsIn(value), field)
+		r.wrap(field, value)
+	}
 }
 
 // name notes a global, and the turn that a message's declaration begins.
@@ -177,9 +236,9 @@ func (r flowReader) name(name *ast.Ident, around []ast.Node) {
 	for _, turn := range slices.Backward(around) {
 		switch turn := turn.(type) {
 		case *ast.ForStmt:
-			r.turn(turn.Body)
+			r.turn(turn.Body, true)
 		case *ast.RangeStmt, *ast.FuncLit, *ast.FuncDecl:
-			r.turn(turn)
+			r.turn(turn, true)
 		default:
 			continue
 		}
@@ -187,15 +246,23 @@ func (r flowReader) name(name *ast.Ident, around []ast.Node) {
 	}
 }
 
-func (r flowReader) turn(turn ast.Node) {
+// turn notes what outlasts a turn. If that has no message, its arguments stand for one.
+func (r flowReader) turn(turn ast.Node, hasMessage bool) {
 	for node := range ast.Preorder(turn) {
 		name, _ := node.(*ast.Ident)
 		switch v, ok := r.Uses[name].(*types.Var); {
 		case !ok || v.IsField() || isMessage(v.Type()):
 		case v.Pos() < turn.Pos() || v.Pos() > turn.End():
 			r.outer[v.Pos()] = true
-		case v.Kind() == types.ParamVar || v.Kind() == types.RecvVar:
+		case v.Kind() == types.ParamVar && hasMessage || v.Kind() == types.RecvVar:
 			r.given[v.Pos()] = true
+		}
+	}
+	for node := range ast.Preorder(turn) {
+		if field, ok := node.(*ast.SelectorExpr); ok && is[*types.Var](r.Uses[field.Sel]) {
+			if root := cellOf(r.Info, rootOf(field)); r.outer[root] || r.given[root] {
+				r.outerFields[cellOf(r.Info, field)] = true
+			}
 		}
 	}
 }
@@ -217,6 +284,8 @@ func (r flowReader) assign(place, value ast.Expr) {
 	if place == nil {
 		return
 	}
+	r.held.add(r.functionsIn(value), cellOf(r.Info, place))
+	r.wrap(cellOf(r.Info, place), value)
 	if carriesData(r.TypeOf(place)) {
 		r.assigned.add(r.sources(value), cellOf(r.Info, place))
 	}
@@ -227,9 +296,10 @@ func (r flowReader) assign(place, value ast.Expr) {
 
 // alias notes a variable through which a part of another can be changed.
 func (r flowReader) alias(v types.Object, value ast.Expr) {
-	if address, ok := value.(*ast.UnaryExpr); ok && address.Op == token.AND {
-		value = address.X
+	if element, ok := withoutAddress(value).(*ast.IndexExpr); ok && element != value {
+		r.elements.add([]cell{v.Pos()}, cellOf(r.Info, element))
 	}
+	value = withoutAddress(value)
 	switch v.Type().Underlying().(type) {
 	case *types.Pointer, *types.Map, *types.Slice, *types.Chan:
 		r.aliases.add([]cell{cellOf(r.Info, rootOf(value))}, v.Pos())
@@ -251,6 +321,11 @@ func (r flowReader) write(place, value ast.Expr) {
 
 func (r flowReader) writeInto(place ast.Expr, from []cell) {
 	r.writes = append(r.writes, write{from: from, place: cellOf(r.Info, place), root: cellOf(r.Info, rootOf(place))})
+	for field, ok := place.(*ast.SelectorExpr); ok; field, ok = field.X.(*ast.SelectorExpr) {
+		if is[*ast.IndexExpr](field.X) {
+			r.writes[len(r.writes)-1].list = cellOf(r.Info, field.X)
+		}
+	}
 }
 
 func (r flowReader) call(call *ast.CallExpr) {
@@ -280,6 +355,7 @@ func (r flowReader) call(call *ast.CallExpr) {
 		argument, parameter := call.Args[i], signature.Params().At(min(i, signature.Params().Len()-1))
 		if parameter.Pkg() != nil && parameter.Pkg().Path() == r.path {
 			r.alias(parameter, argument)
+			r.held.add(r.functionsIn(argument), parameter.Pos())
 			r.passed.add(r.sources(argument), parameter.Pos())
 		}
 		if address, ok := argument.(*ast.UnaryExpr); ok && address.Op == token.AND { // the call may fill it, as a decoder does
@@ -306,9 +382,11 @@ func (r flowReader) callThroughInterface(method *ast.SelectorExpr, arguments []a
 		}
 		r.alias(own.Signature().Recv(), method.X)
 		r.returned.add([]cell{own.Pos()}, abstract.Pos())
+		r.held.add([]cell{own.Pos()}, abstract.Pos())
 		for i := 0; i < len(arguments) && parameters.Len() > 0; i++ {
 			parameter := parameters.At(min(i, parameters.Len()-1))
 			r.alias(parameter, arguments[i])
+			r.held.add(r.functionsIn(arguments[i]), parameter.Pos())
 			r.passed.add(r.sources(arguments[i]), parameter.Pos())
 		}
 	}

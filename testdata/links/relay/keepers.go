@@ -10,11 +10,14 @@ import (
 )
 
 func startKeepers(conn *nats.Conn) {
-	messages := make(chan *nats.Msg, 1000)
-	go eachAfterNext(messages)
+	inLoop := func(loop func(chan *nats.Msg)) nats.MsgHandler {
+		messages := make(chan *nats.Msg, 1000)
+		go loop(messages)
+		return func(m *nats.Msg) { messages <- m }
+	}
 	for way, keep := range map[string]nats.MsgHandler{
 		"kept-mapped": keepInMap, "kept-behind": keepBehindFunction, "kept-listed": (&lister{list.New()}).keep, "kept-queued": keepInChannel,
-		"kept-last": func(m *nats.Msg) { messages <- m },
+		"kept-last": inLoop(eachAfterNext), "kept-fetched": inLoop(withHelper), "kept-replaced": inLoop(withPointer), "kept-called": inLoop(withCallback),
 	} {
 		must(conn.Subscribe(name+"."+way, keep))
 		ways[way] = func(_ context.Context, to, job string) error { return conn.Publish(to+"."+way, []byte(job)) }
@@ -90,4 +93,46 @@ func eachAfterNext(messages chan *nats.Msg) {
 		work(m.Data)
 		last = nil
 	}
+}
+
+func dataOfNext(messages chan *nats.Msg) []byte {
+	m := <-messages
+	return m.Data
+}
+
+func withHelper(messages chan *nats.Msg) {
+	for m := range messages {
+		second := dataOfNext(messages)
+		work(m.Data)
+		work(second)
+	}
+}
+
+func replace(m **nats.Msg, messages chan *nats.Msg) { *m = <-messages }
+
+func withPointer(messages chan *nats.Msg) {
+	for m := range messages {
+		first := m.Data
+		replace(&m, messages)
+		second := m.Data
+		work(first)
+		work(second)
+	}
+}
+
+func eachData(messages chan *nats.Msg, handle func([]byte)) {
+	for m := range messages {
+		handle(m.Data)
+	}
+}
+
+func withCallback(messages chan *nats.Msg) {
+	var jobs [][]byte
+	eachData(messages, func(job []byte) {
+		if jobs = append(jobs, job); len(jobs) == 2 {
+			work(jobs[0])
+			work(jobs[1])
+			jobs = nil
+		}
+	})
 }
