@@ -94,9 +94,14 @@ type memberClock struct{ *host }
 
 func (a memberClock) SetMembers(list []*members.Member) {
 	if host := a.clock.Load(); host != nil {
-		host.SetBusy(len(list) > 0)
+		host.SetBusy(usesClock(list))
 		host.SetSevered(slices.ContainsFunc(list, members.IsSevered))
 	}
+}
+
+// usesClock passes over members that have ended, which stay listed until their hits are safe.
+func usesClock(list []*members.Member) bool {
+	return slices.ContainsFunc(list, func(m *members.Member) bool { return !m.Exited.Load() })
 }
 
 func (a memberClock) Running() bool {

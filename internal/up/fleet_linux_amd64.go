@@ -200,7 +200,7 @@ func (s *supervisor) awaitServices(ctx context.Context, services map[string]*chi
 		}
 		waiting := false
 		for _, service := range services {
-			waiting = waiting || !listed[service.pid] && !service.gone()
+			waiting = waiting || !listed[service.pid] && !service.neverJoins()
 		}
 		if !waiting || status.State == api.Paused && !outlastPauses {
 			return !waiting

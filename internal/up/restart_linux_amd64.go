@@ -160,7 +160,7 @@ func awaitRunning(ctx context.Context, h home.Home, service *child) bool {
 	for watch := startStopwatch(h); err == nil && ctx.Err() == nil && watch.elapsed() < startPatience; time.Sleep(pollPeriod) {
 		records, _ := dir.Records() // one may go while they are read
 		isRecorded := slices.ContainsFunc(records, func(r members.Record) bool { return r.ID.Pid == service.pid })
-		if service.gone() || isRecorded && !launch.IsUnderWay(string(dir), service.pid) {
+		if service.neverJoins() || isRecorded && !launch.IsUnderWay(string(dir), service.pid) {
 			return true
 		}
 	}
