@@ -38,6 +38,11 @@ literal true
 decorated-outbox false
 swapping false
 flushing false
+decorated-batch false
+with-limit true
+only-limit false
+session false
+generic-parent true
 gateway true
 clearing-gateway true
 parent-in-job true
@@ -66,7 +71,10 @@ kafkago-try-2 true
 			startActive(t, cmd)
 			must.Succeed(t, input.Close())
 			err = cmd.Wait()
-			got := expectFalse(out.String(), "parent-in-job", func(showed error) { knownbug.Expect(t, "indirect-code-loses-tag", showed) })
+			got := out.String()
+			for _, way := range []string{"decorated", "own-type", "function", "literal", "parent-in-job"} {
+				got = expectFalse(got, way, func(showed error) { knownbug.Expect(t, "indirect-code-loses-tag", showed) })
+			}
 			got = expectFalse(got, "clearing-gateway", func(showed error) { knownbug.Expect(t, "gateway-clears-token", showed) })
 			got = expectFalse(got, "unanswered-question", func(showed error) { knownbug.Expect(t, "question-delays-publish", showed) })
 			if err != nil || got != want {

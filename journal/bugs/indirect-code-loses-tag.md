@@ -6,11 +6,10 @@ Partly fixed. Found by a model tester of the fixes for [kept jobs](kept-job-gets
 
 | Where | Cause | Fix |
 |---|---|---|
-| A worker publishes through a decorator, or a function value | Only a function that itself called the library gave it its context. | A function that sends nothing but its own argument has the context of the sender that calls it. One that sends or swaps in kept data has none. |
 | A worker's context is two of the program's own, or keeps its parent as an interface of the program's | Behind a field that may change, the hook trusted no type, and looked for each parent at its context's start. | It uses the types as hints. It checks each address before it reads there, and takes only a sealed request. |
 | A consumer passes an address as an interface to its own package | That was taken for a write. | The function's own code decides. |
 
-**Cost.** Such a decorator, and a function with a context that calls one, has a deferred call. While any request is followed, a context of the program's own is walked twice. Not measured.
+**Cost.** While any request is followed, a context of the program's own is walked twice. Not measured.
 
 **Tests.** `TestARequestsOwnMessagesHaveItsTagHoweverTheyAreSent` in internal/weave, and `TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept` in internal/weave/keep.
 
@@ -19,7 +18,9 @@ Partly fixed. Found by a model tester of the fixes for [kept jobs](kept-job-gets
 | Where | Cause | Tried |
 |---|---|---|
 | A consumer passes an address as an interface to another package, with its message's data | That is taken for a write. | Counting only writers that are known by name kept the tag. But a page that a template had filled in an earlier turn then passed for the current message's. A wrong sender is worse. |
+| A worker publishes through a decorator, or a function value | Only a function that itself calls the library gives it its context. | Passing the context on kept the tag, but [gave it to others' messages](decorated-batch-gets-flushers-tag.md), and was undone. |
+| A consumer passes a map that counts to a helper, and its package lists some map of that type | [Such maps are told apart only by type](counting-map-loses-tag.md). | That fix mended the packages which list none. |
 | A consumer looks up what it has kept through a method | The method's result is taken for any message's data, whatever its key. | Nothing yet. |
 | A context's `Value` asks a context in another struct that it points to | Only that method says which pointer leads to its parent, and to call it can deadlock. | Nothing yet. Following every pointer would also reach other requests' contexts. |
 
-**Tests.** `TestATurnThatKeepsNoOthersDataStaysWithItsMessage`, and the way `parent-in-job` of testdata/links/senders, are expected to fail.
+**Tests.** `TestATurnThatKeepsNoOthersDataStaysWithItsMessage`, and the ways `decorated`, `own-type`, `function`, `literal` and `parent-in-job` of testdata/links/senders, are expected to fail.

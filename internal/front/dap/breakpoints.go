@@ -138,14 +138,17 @@ func (a *adapter) differsByCondition(b *breakpoint, spec api.BreakpointSpec, all
 
 // shareTraces gives each new logpoint the Traces of the one that it replaces on its line, if any.
 func (a *adapter) shareTraces(current, replaced []*breakpoint) {
+	replaced = slices.Clone(replaced)
 	for _, b := range current {
 		if b.fleetID == 0 || b.spec.Log == "" || a.traces[b.fleetID] != nil {
 			continue
 		}
 		a.traces[b.fleetID] = client.Traces{}
-		for _, old := range replaced {
+		for i, old := range replaced {
 			if traces := a.traces[old.fleetID]; traces != nil && old.view.Line == b.view.Line {
 				a.traces[b.fleetID] = traces
+				replaced = slices.Delete(replaced, i, i+1) // two new ones that shared it would hide each other's hits
+				break
 			}
 		}
 	}

@@ -75,6 +75,22 @@ func TestAnEditOfALogpointShowsNoPassTwice(t *testing.T) {
 	}
 }
 
+func TestTwoLogpointsOfALineThatAreEditedTogetherBothShow(t *testing.T) {
+	a, c := attachToRestorable(t)
+	for _, version := range []string{"old", "new"} {
+		must.Get(a.replace(t.Context(), "file", []api.BreakpointSpec{{Location: "a.go:1", Log: version + " a"}, {Location: "a.go:1", Log: version + " b"}}))
+	}
+	for pass, breakpoints := range [][]int{{1, 2}, {1, 2, 3}, {1, 2, 3, 4}, {2, 3, 4}, {3, 4}} {
+		c.shown.Reset()
+		for _, id := range breakpoints {
+			a.reportHit(t.Context(), api.Hit{Kind: api.HitLog, Breakpoint: id, Time: time.Unix(int64(pass), int64(id)), Message: "logged"})
+		}
+		if n := strings.Count(c.shown.String(), "logged"); n != 2 {
+			t.Errorf("two logpoints show pass %d %d times", pass, n)
+		}
+	}
+}
+
 func TestABreakpointThatARestoreBringsBackIsClearedAgain(t *testing.T) {
 	a, c := attachToRestorable(t)
 	for _, location := range []string{"a.go:1", "a.go:2"} {

@@ -56,15 +56,34 @@ func (s *lullSearch) add(in *LullInbound) {
 }
 
 // mayBeParent is also true of an interface of the program's own, which may extend context.Context.
-func (s *lullSearch) mayBeParent(field *abi.StructField) bool {
+func (s *lullSearch) mayBeParent(of *abi.Type, field *abi.StructField) bool {
+	if field.Typ.Kind() != abi.Interface || s.findsValues && !field.Embedded() && lullInheritsValue(of) {
+		return false
+	}
 	if field.Typ == lullHTTPRequest.contextType {
 		return true
 	}
-	if s.findsValues && field.Typ.Kind() == abi.Interface {
+	if s.findsValues {
 		for _, method := range field.Typ.InterfaceType().Methods {
 			if field.Embedded() || toRType(field.Typ).nameOff(method.Name).Name() == "Deadline" {
 				return true
 			}
+		}
+	}
+	return false
+}
+
+// lullInheritsValue reports whether a struct is known to have its Value from an embedded field, so that it asks no other.
+// The compiler makes a wrapper for such a method, but also for each method of a generic type.
+func lullInheritsValue(t *abi.Type) bool {
+	typ := toRType(t)
+	if name := typ.string(); t.Uncommon() == nil || name[len(name)-1] == ']' {
+		return false
+	}
+	for _, method := range t.Uncommon().ExportedMethods() {
+		if typ.nameOff(method.Name).Name() == "Value" {
+			code := findfunc(uintptr(typ.textOff(method.Tfn)))
+			return code.valid() && code.funcID == abi.FuncIDWrapper
 		}
 	}
 	return false
@@ -115,9 +134,9 @@ func (s *lullSearch) inValue(t *abi.Type, at unsafe.Pointer, fixed bool) {
 			if request := *(*unsafe.Pointer)(value); request != nil {
 				s.inChanging(add(request, lullHTTPRequest.context))
 			}
-		case s.mayBeParent(&field) && (fixed || toRType(t).pkgpath() == "context"): // that package never replaces a parent
+		case s.mayBeParent(t, &field) && (fixed || toRType(t).pkgpath() == "context"): // that package never replaces a parent
 			s.inInterface((*iface)(value))
-		case s.mayBeParent(&field):
+		case s.mayBeParent(t, &field):
 			s.inChanging(value)
 		case field.Embedded():
 			s.inValue(field.Typ, value, fixed)
@@ -187,7 +206,7 @@ func (s *lullSearch) inUnsure(t *abi.Type, at uintptr) {
 	}
 	for _, field := range t.StructType().Fields {
 		switch value := at + field.Offset; {
-		case s.mayBeParent(&field):
+		case s.mayBeParent(t, &field):
 			s.inUnsureInterface(lullPeek(value), lullPeek(value+goarch.PtrSize))
 		case field.Typ == lullHTTPRequest.typ, field.Embedded() && field.Typ.Kind() == abi.Pointer:
 			s.inUnsure(field.Typ, lullPeek(value))

@@ -20,20 +20,6 @@ func lullEnterSender() (outerFor *LullInbound, outer uintptr) {
 	return outerFor, outer
 }
 
-// lullEnterForwarder begins a function that has no context, and sends only what it is given. It has that of a sender which calls it.
-//
-//go:linkname lullEnterForwarder
-func lullEnterForwarder() (outerFor *LullInbound, outer uintptr) {
-	own := lullPrivateOf(getg())
-	outerFor, outer = own.sendsFor, own.sender
-	var caller [1]uintptr
-	if outerFor != nil && (callers(2, caller[:]) == 0 || !lullIsOwnCall(caller[0], outer)) {
-		own.sendsFor = nil
-	}
-	own.sender = sys.GetCallerPC()
-	return outerFor, outer
-}
-
 //go:linkname lullLeaveSender
 func lullLeaveSender(outerFor *LullInbound, outer uintptr) {
 	own := lullPrivateOf(getg())
@@ -73,20 +59,10 @@ func lullCallsLibrary(sender uintptr) bool {
 			break
 		}
 		if inlined, call := newInlineUnwinder(function, pc-1); !lullIsMessaging(inlined.srcFunc(call).name()) {
-			return lullIsOwnCall(pc, sender)
+			return !inlined.isInlined(call) && function.entry() == findfunc(sender).entry()
 		}
 	}
 	return false
-}
-
-// lullIsOwnCall reports whether a return address is in the sender's function, and not in code that is inlined there.
-func lullIsOwnCall(pc, sender uintptr) bool {
-	function := findfunc(pc)
-	if !function.valid() || function.entry() != findfunc(sender).entry() {
-		return false
-	}
-	inlined, call := newInlineUnwinder(function, pc-1)
-	return !inlined.isInlined(call)
 }
 
 func lullIsMessaging(function string) bool {

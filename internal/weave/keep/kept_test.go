@@ -44,12 +44,15 @@ type router struct{ handlers map[string]handler }
 func (r router) route(m *Msg) { h := r.handlers[""]; h(string(m.Data)) }
 func all(c chan *Msg) func(func(string) bool) { return func(yield func(string) bool) { for m := range c { yield(string(m.Data)) } } }
 func once(s string) func(func(string) bool) { return func(yield func(string) bool) { yield(s) } }
+type tally map[string]int8
+func (t tally) over(key string) bool { return t[key] > 5 }
+func isOver(t map[string]int8, key string) bool { return t[key] > 5 }
 func work(string)
 func notify(any, string) {}
 func request() (*Msg, error)
 var (
 	waiting queue; ranks ranked; text bytes.Buffer; previous order; batch [2]order; later func(); seen sync.Map; names map[string]string
-	counts map[string]int; shop site; orders ledger; report page; layout *template.Template
+	counts map[string]int; tries tally; shop site; orders ledger; report page; layout *template.Template
 	box envelope; backlog chan order; encoder = json.NewEncoder(&text); buffered = bufio.NewWriter(bufio.NewWriter(&text))
 	_, _ = fmt.Sprint, os.Stderr
 )
@@ -84,6 +87,11 @@ func TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept(t *testing.T) {
 		"work(report.text)\nlayout.Execute(&report, o)":                                   true,
 		"counts[o.user]++\nfor user := range counts { work(user) }":                       true,
 		"counts[o.user]++\nwork(fmt.Sprint(counts[o.user], len(counts)))":                 false,
+		"tries[o.user]++\nif !tries.over(o.user) { work(o.user) }":                        false,
+		"tries[o.user]++\nif !isOver(tries, o.user) { work(o.user) }":                     false,
+		"tries[o.user]++\nwork(fmt.Sprint(tries))":                                        true,
+		"tries[o.user]++\nnotify(tries, o.user)":                                          true,
+		"tries[o.user]++\nfunc(t tally) { for k := range t { work(k) } }(tries)":          true,
 		"later()\nlater = func() { work(o.user) }":                                        true,
 		"if name, ok := names[o.user]; ok { work(name) }\nnames[o.user] = o.user":         true,
 		"if old, ok := seen.LoadOrStore(0, o); ok { work(old.(order).user) }":             true,
@@ -104,6 +112,7 @@ func TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept(t *testing.T) {
 
 func TestATurnThatKeepsNoOthersDataStaysWithItsMessage(t *testing.T) {
 	for _, turn := range []string{
+		"tries[o.user]++\nif !isOver(tries, o.user) { work(o.user) }\nfor range (tally{}) {}",
 		"http.Handle(o.user, &shop)\nwork(shop.name)",
 		"work(orders.get(o.user).user)\norders.set(o.user, o)",
 	} {

@@ -4,13 +4,10 @@ package keep
 
 import (
 	"go/ast"
-	"go/token"
 	"go/types"
 	"regexp"
 	"slices"
 	"strings"
-
-	"golang.org/x/tools/go/types/typeutil"
 )
 
 // senderSupport is the part of Support that these edits need.
@@ -22,9 +19,6 @@ func lullSendFor(context interface{ Value(interface{}) interface{} })
 //go:linkname lullEnterSender runtime.lullEnterSender
 func lullEnterSender() (outerFor lullUnsafe.Pointer, outer uintptr)
 
-//go:linkname lullEnterForwarder runtime.lullEnterForwarder
-func lullEnterForwarder() (outerFor lullUnsafe.Pointer, outer uintptr)
-
 //go:linkname lullLeaveSender runtime.lullLeaveSender
 func lullLeaveSender(outerFor lullUnsafe.Pointer, outer uintptr)
 `
@@ -32,28 +26,20 @@ func lullLeaveSender(outerFor lullUnsafe.Pointer, outer uintptr)
 var (
 	sendName    = regexp.MustCompile(`^(Publish\w*|Request(Msg)?|SendMessages?|Input|Apply(Log)?)$`)
 	sendLibrary = regexp.MustCompile(`github\.com/(nats-io/nats\.go|IBM/sarama|hashicorp/raft)\b`)
-	sendBody    = regexp.MustCompile(`^(\[\]byte|\*github\.com/(nats-io/nats\.go\.Msg|IBM/sarama\.ProducerMessage))$`)
-	// sendSignature is that of a NATS connection's Publish.
-	sendSignature = regexp.MustCompile(`^func\((\w+ )?string, (\w+ )?\[\]byte\) error$`)
 )
 
-// maySend reports whether a function or a variable is one of those libraries' methods, or may stand for one. The runtime sees whether it does.
-func maySend(callee types.Object) bool {
-	if callee == nil || !isKnown(callee.Type()) || !is[*types.Signature](callee.Type().Underlying()) {
+// maySend reports whether a method is one of those libraries', or that of an interface which may stand for one. The runtime sees whether it does.
+func maySend(method *types.Func) bool {
+	receiver := method.Signature().Recv()
+	if receiver == nil || !sendName.MatchString(method.Name()) {
 		return false
 	}
-	function, ok := callee.(*types.Func)
-	if !ok {
-		return is[*types.Var](callee) && sendSignature.MatchString(callee.Type().Underlying().String())
-	}
-	if !sendName.MatchString(function.Name()) {
-		return false
-	}
-	signature := function.Signature().String()
-	return sendLibrary.MatchString(function.FullName()+signature) || strings.HasPrefix(function.Name(), "Publish") && strings.Contains(signature, "[]byte)")
+	signature := method.Signature().String()
+	isAlike := sendLibrary.MatchString(signature) || strings.HasPrefix(method.Name(), "Publish") && strings.Contains(signature, "[]byte)")
+	return sendLibrary.MatchString(method.FullName()) || types.IsInterface(receiver.Type()) && isAlike
 }
 
-// sender edits a function that has one context among its arguments, or that has none and forwards its caller's message.
+// sender edits a function that has one context among its arguments.
 func (m *messageEditor) sender(head ast.Node, signature *ast.FuncType, body *ast.BlockStmt) {
 	var contexts []string
 	for _, field := range signature.Params.List {
@@ -62,9 +48,6 @@ func (m *messageEditor) sender(head ast.Node, signature *ast.FuncType, body *ast
 				contexts = append(contexts, name.Name)
 			}
 		}
-	}
-	if len(contexts) == 0 && m.forwards(signature, body) {
-		m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, "defer lullLeaveSender(lullEnterForwarder()); ")})
 	}
 	if len(contexts) != 1 || m.mayServeOthers(body, contexts[0]) {
 		return
@@ -102,60 +85,13 @@ func (m *messageEditor) mayServeOthers(body *ast.BlockStmt, context string) bool
 	})
 }
 
-// forwards reports whether a function sends, and each of its messages is an argument that it never replaces.
-func (m *messageEditor) forwards(signature *ast.FuncType, body *ast.BlockStmt) bool {
-	given := map[cell]bool{}
-	for _, field := range signature.Params.List {
-		for _, name := range field.Names {
-			if v := m.Defs[name]; v != nil && isKnown(v.Type()) && sendBody.MatchString(v.Type().String()) {
-				given[v.Pos()] = true
-			}
-		}
-	}
-	if len(given) == 0 {
-		return false
-	}
-	isGiven := func(e ast.Expr) bool { return is[*ast.Ident](e) && given[cellOf(m.Info, e)] }
-	sends, forwarded, isReplaced := 0, 0, false
-	for node := range ast.Preorder(body) {
-		switch node := node.(type) {
-		case *ast.Ident:
-			if maySend(m.Uses[node]) {
-				sends++
-			}
-		case *ast.CallExpr:
-			if maySend(typeutil.Callee(m.Info, node)) && slices.ContainsFunc(node.Args, func(e ast.Expr) bool { return isGiven(bodyOf(e)) }) {
-				forwarded++
-			}
-		case *ast.AssignStmt:
-			isReplaced = isReplaced || slices.ContainsFunc(node.Lhs, func(e ast.Expr) bool { return isGiven(rootOf(e)) })
-		case *ast.RangeStmt:
-			isReplaced = isReplaced || isGiven(node.Key) || isGiven(node.Value)
-		case *ast.UnaryExpr:
-			isReplaced = isReplaced || node.Op == token.AND && isGiven(node.X)
-		}
-	}
-	return sends > 0 && forwarded == sends && !isReplaced
-}
-
-// bodyOf returns data for &nats.Msg{Data: data}, and any other expression as it is.
-func bodyOf(e ast.Expr) ast.Expr {
-	if address, ok := e.(*ast.UnaryExpr); ok && isLiteral(e) {
-		for _, element := range address.X.(*ast.CompositeLit).Elts {
-			if field, ok := element.(*ast.KeyValueExpr); ok && types.ExprString(field.Key) == "Data" {
-				return field.Value
-			}
-		}
-	}
-	return e
-}
-
 // sends reports whether a statement calls such a method outside its blocks.
 func (m *messageEditor) sends(stmt ast.Stmt) (found bool) {
 	var visit func(ast.Node) bool
 	visit = func(node ast.Node) bool {
 		if name, ok := node.(*ast.Ident); ok {
-			found = found || maySend(m.Uses[name])
+			method, ok := m.Uses[name].(*types.Func)
+			found = found || ok && maySend(method)
 		}
 		return inHead(node, visit)
 	}

@@ -73,6 +73,7 @@ type flows struct {
 	outerFields                map[cell]bool            // those that a turn reaches from an outer or a given variable
 	elements                   graph                    // from a pointer to the lists whose element it points to
 	callbacks
+	counters
 	writers
 }
 
@@ -101,6 +102,7 @@ func findStores(path string, shards []*shard) stores {
 		path: path, assigned: graph{}, passed: graph{}, returned: graph{}, aliases: graph{}, aliased: graph{}, elements: graph{},
 		outer: map[cell]bool{}, given: map[cell]bool{}, outerFields: map[cell]bool{}, methods: methodsOf(shards),
 		callbacks: callbacks{map[cell]*callback{}, graph{}, map[cell][][]cell{}, graph{}},
+		counters:  counters{map[string][]write{}, map[string]bool{}},
 		writers:   writers{wraps: graph{}, buffers: map[cell]cell{}},
 	}
 	for _, s := range shards {
@@ -108,6 +110,7 @@ func findStores(path string, shards []*shard) stores {
 			ast.PreorderStack(file, nil, flowReader{f, s.Info}.visit)
 		}
 	}
+	f.writeListedCounts()
 	f.passToCallbacks()
 	f.writeToBuffers()
 	// Results come first, so that a helper which is given a message's data does not seem to return that to its other callers.
@@ -160,6 +163,9 @@ type flowReader struct {
 }
 
 func (r flowReader) visit(node ast.Node, around []ast.Node) bool {
+	if e, ok := node.(ast.Expr); ok {
+		r.noteListing(e, around[len(around)-1])
+	}
 	switch node := node.(type) {
 	case *ast.Ident:
 		r.name(node, around)
@@ -172,9 +178,7 @@ func (r flowReader) visit(node ast.Node, around []ast.Node) bool {
 			}
 		}
 	case *ast.IncDecStmt:
-		if entry, ok := node.X.(*ast.IndexExpr); ok && isKnown(r.TypeOf(entry.X)) && is[*types.Map](r.TypeOf(entry.X).Underlying()) {
-			r.writeInto(entry, r.sources(entry.Index)) // the map keeps the key
-		}
+		r.count(node)
 	case *ast.ValueSpec:
 		for i := 0; i < len(node.Names) && node.Values != nil; i++ {
 			r.assign(node.Names[i], node.Values[min(i, len(node.Values)-1)])

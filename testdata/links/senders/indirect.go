@@ -35,6 +35,11 @@ var indirectWays = []way{
 	{"decorated-outbox", func(ctx context.Context) error { return publishBy(ctx, retrying{&lagging{next: retrying{conn}}}) }},
 	{"swapping", func(ctx context.Context) error { return publishBy(ctx, new(swapping)) }},
 	{"flushing", func(ctx context.Context) error { return publishBy(ctx, new(flushing)) }},
+	{"decorated-batch", func(ctx context.Context) error { return flushBatch(ctx, retrying{conn}, [][]byte{nil}) }},
+	{"with-limit", func(ctx context.Context) error { return publish(limited{ctx, context.Background()}) }},
+	{"only-limit", func(ctx context.Context) error { return publish(limited{context.Background(), ctx}) }},
+	{"session", func(ctx context.Context) error { return publish(noisy(&session{context.Background(), ctx})) }},
+	{"generic-parent", func(ctx context.Context) error { return publish(noisy(&generic[int]{context.Background(), ctx})) }},
 	{"gateway", func(ctx context.Context) error { return publishBehindGateway(ctx, "User-Agent") }},
 	{"clearing-gateway", func(ctx context.Context) error { return publishBehindGateway(ctx, "Tracestate") }},
 	{"parent-in-job", func(ctx context.Context) error { return publish(jobContext{context.Background(), &job{ctx}}) }},
@@ -57,6 +62,33 @@ type detached struct {
 }
 
 func (d *detached) Value(key any) any { return d.values.Value(key) }
+
+// These two refer to a second context, which their Value never asks.
+type (
+	limited struct {
+		context.Context
+		limit ownContext
+	}
+	session struct {
+		context.Context
+		latest context.Context
+	}
+)
+
+type generic[T any] struct {
+	context.Context
+	values context.Context
+}
+
+func (g generic[T]) Value(key any) any { return g.values.Value(key) }
+
+// flushBatch sends what other requests have left.
+func flushBatch(ctx context.Context, p publisher, pending [][]byte) error {
+	for _, data := range pending {
+		check(p.Publish(watched, data))
+	}
+	return ctx.Err()
+}
 
 type job struct{ ctx context.Context }
 
