@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
@@ -82,9 +84,21 @@ func pullByBytes(ctx context.Context) {
 	defer messages.Stop()
 	total := 0
 	for range count {
-		total += len(must(messages.Next(jetstream.NextMaxWait(timeout))).Data())
+		total += len(nextPulled(messages).Data())
 	}
 	fmt.Println("pulled", total)
+}
+
+// nextPulled waits in short turns. Next skips a pull that is due while the last one's sender has yet to return, and only looks again when called anew.
+// That leaves its count of pending bytes alone, so a wrong count still stalls it.
+func nextPulled(messages jetstream.MessagesContext) jetstream.Msg {
+	var m jetstream.Msg
+	var err error
+	until("a message is pulled", func() bool {
+		m, err = messages.Next(jetstream.NextMaxWait(10 * time.Millisecond))
+		return !errors.Is(err, nats.ErrTimeout)
+	})
+	return must(m, err)
 }
 
 // pullAtLimit allows only a few bytes more than its message takes.
