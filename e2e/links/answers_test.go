@@ -30,7 +30,7 @@ func checkReplacedStatus(f *tiesFleet) {
 // The only failure comes last, so a hit for any other request would be listed before it.
 func checkIndirectlyReplacedStatus(f *tiesFleet) {
 	f.Admin.Do("break", "ties", "error", "--log", "failed: {path}")
-	for _, way := range []string{"closure-fails", "closure-mends", "closures", "method", "returned", "pointer", "header"} {
+	for _, way := range []string{"closure-fails", "closure-mends", "closures", "method", "returned", "pointer", "header", "wrapped", "interface"} {
 		f.post("/fast/indirect/" + way)()
 	}
 	f.post("/fast/last")()

@@ -32,7 +32,7 @@ var statusSetter = regexp.MustCompile(`fasthttp\.(RequestCtx|Response|ResponseHe
 // answerer edits a function that may set a status after another.
 func (m *messageEditor) answerer(head ast.Node, body *ast.BlockStmt) {
 	const enter = "defer lullLeaveAnswerer(lullEnterAnswerer()); "
-	if m.hidesAnswers(body) {
+	if m.hidesAnswers(body) || m.mayAnswerByInterface(body) {
 		m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, enter+"lullMayAnswerLater(true); ")})
 		return
 	}
@@ -83,15 +83,61 @@ func (m *messageEditor) hidesAnswers(body *ast.BlockStmt) (hides bool) {
 	return hides
 }
 
-// leadsToStatus reports whether a call's result, or one of its results, is a function or a part of a response.
+// mayAnswerByInterface reports whether a function has both a request or its response, and an interface that could set its status.
+func (m *messageEditor) mayAnswerByInterface(body *ast.BlockStmt) bool {
+	holders, interfaces := map[types.Type]bool{}, map[*types.Interface]bool{}
+	for node := range ast.Preorder(body) {
+		e, ok := node.(ast.Expr)
+		if !ok || !isKnown(m.TypeOf(e)) {
+			continue
+		}
+		if methods, ok := m.TypeOf(e).Underlying().(*types.Interface); ok {
+			interfaces[methods] = true
+		} else if hasRequestCtx(m.TypeOf(e)) || m.isServersResponse(e) {
+			holders[m.TypeOf(e)] = true
+		}
+	}
+	for holder := range holders {
+		for methods := range interfaces {
+			if setsStatusAs(holder, methods) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func setsStatusAs(holder types.Type, methods *types.Interface) bool {
+	for method := range methods.Methods() {
+		found, _, _ := types.LookupFieldOrMethod(holder, false, method.Pkg(), method.Name())
+		if own, ok := found.(*types.Func); ok && statusSetter.MatchString(own.FullName()) {
+			return types.Implements(holder, methods)
+		}
+	}
+	return false
+}
+
+// leadsToStatus reports whether a call's result, or one of its results, is a function or has a part of a response.
 func leadsToStatus(typ types.Type) bool {
 	if results, ok := typ.(*types.Tuple); ok {
 		return slices.ContainsFunc(slices.Collect(results.Variables()), func(v *types.Var) bool { return leadsToStatus(v.Type()) })
 	}
-	if pointer, ok := types.Unalias(typ).(*types.Pointer); ok {
-		return isNamed(pointer.Elem(), fasthttp, "Response") || isNamed(pointer.Elem(), fasthttp, "ResponseHeader")
+	return isKnown(typ) && is[*types.Signature](typ.Underlying()) || pointsToResponse(typ, map[types.Type]bool{})
+}
+
+// pointsToResponse follows pointers and fields, but not into a request, whose uses mayAnswer sees.
+func pointsToResponse(typ types.Type, isSeen map[types.Type]bool) bool {
+	if !isKnown(typ) || isSeen[typ] || isNamed(typ, fasthttp, "RequestCtx") {
+		return false
 	}
-	return isKnown(typ) && is[*types.Signature](typ.Underlying())
+	isSeen[typ] = true
+	switch typ := typ.Underlying().(type) {
+	case *types.Pointer:
+		return isNamed(typ.Elem(), fasthttp, "Response") || isNamed(typ.Elem(), fasthttp, "ResponseHeader") || pointsToResponse(typ.Elem(), isSeen)
+	case *types.Struct:
+		return slices.ContainsFunc(slices.Collect(typ.Fields()), func(v *types.Var) bool { return pointsToResponse(v.Type(), isSeen) })
+	}
+	return false
 }
 
 // findAnswers notes for each statement that may set a status whether another may follow it. It reports whether any may come from the start of the list on.
