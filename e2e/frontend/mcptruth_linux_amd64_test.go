@@ -111,3 +111,22 @@ func TestACodingAgentLeavesItsUsersOwnStopAlone(t *testing.T) {
 	s.Do("continue")
 	price()
 }
+
+func TestACodingAgentLeavesItsUsersPauseAloneAfterARefusedStep(t *testing.T) {
+	s := startShop(t)
+	a := s.startCodingAgent("--allow-holds")
+	a.use("set_breakpoint", object{"group": "pricing", "location": quoteLocation, "kind": "stop"}, "Breakpoint 1")
+	price := s.order(1)
+	a.use("wait_for_hit", object{"breakpoint": 1}, "Read this stop")
+	a.use("continue", object{}, "unning")
+	price()
+	step := func() { a.use("step", object{"kind": "next"}, "failed: ") }
+	pause := func() { s.Do("pause") }
+	for _, order := range [][]func(){{pause, step}, {step, pause}} {
+		order[0]()
+		order[1]()
+		a.use("continue", object{}, "another client")
+		equal(t, "the fleet's state", s.status().State, api.Paused)
+		s.Do("continue")
+	}
+}

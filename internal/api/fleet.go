@@ -33,6 +33,9 @@ type FleetState struct {
 	Kept *Hit `json:"kept,omitempty"`
 }
 
+// PausedBy is why a step or a record has ended, if a user's pause ended it.
+func PausedBy(user string) string { return user + " paused the fleet" }
+
 // A Hold keeps the fleet paused until its owner continues or it expires.
 type Hold struct {
 	Owner   string    `json:"owner"`

@@ -260,9 +260,9 @@ func (m *Machine) inPause(e Stopped) {
 		m.returnSteppersHold()
 		m.hold(cause)
 		if m.step != nil && !m.step.running { // or its process would run alone in this hold
-			m.failStep(m.step.id, cause.User+" paused the fleet")
+			m.failStep(m.step.id, api.PausedBy(cause.User))
 		}
-		m.endRecords(func(j *job) bool { return j.user.User == cause.User }, errors.New(cause.User+" paused the fleet"))
+		m.endRecords(func(j *job) bool { return j.user.User == cause.User }, errors.New(api.PausedBy(cause.User)))
 	case Announce:
 		m.admit(cause.Hit)
 	case Arrive:

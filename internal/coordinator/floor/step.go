@@ -259,7 +259,7 @@ func (m *Machine) endOvertakenStep() {
 	switch s := m.step; {
 	case s == nil:
 	case s.running && len(m.holds) > 0:
-		m.endStep(StepEnded{Failure: m.holds[len(m.holds)-1].User + " paused the fleet"})
+		m.endStep(StepEnded{Failure: api.PausedBy(m.holds[len(m.holds)-1].User)})
 	case !s.running && m.current != s.from:
 		m.endStep(StepEnded{Failure: errLostPause.Error()})
 	case s.needsFleet && len(m.holds) > 1:

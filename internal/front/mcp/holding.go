@@ -2,6 +2,7 @@ package mcp
 
 import (
 	"context"
+	"strings"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/front/client"
@@ -17,13 +18,18 @@ const noStop = 1
 
 func (a *agent) step(u use, in stepInput) error {
 	request := api.StepRequest{Kind: api.StepKind(in.Kind), Stop: max(a.shownStop.Load(), noStop)}
+	before, err := u.session.State(u.ctx)
+	if err != nil {
+		return err
+	}
+	mayBegin := before.Hit != nil && before.Stop == request.Stop
 	failure := show(u, api.Step, request, func(state api.FleetState) {
 		if u.session.Holds(state) { // also if the step has ended at its user's breakpoint
 			a.shownStop.Store(state.Stop)
 		}
 		a.writeState(u, state)
 	})
-	if failure != nil && request.Stop != noStop {
+	if failure != nil && mayBegin && !strings.Contains(failure.Error(), ": "+api.PausedBy(u.session.User.Name)) {
 		// A step that does not finish leaves a pause at no hit, which the agent must be able to end.
 		a.hasFailedStep.Store(true)
 		if state, err := u.session.State(u.ctx); err == nil && state.Hit == nil {
@@ -60,7 +66,8 @@ func (a *agent) writeState(u use, state api.FleetState) {
 		u.out.Holds(state.Holds)
 		return
 	}
-	isOwn := a.isAtOwnHit(u, state) || state.Stop == a.shownStop.Load() || state.Hit == nil && a.hasFailedStep.Load()
+	isLeftByStep := state.Hit == nil && state.Notice != "" && a.hasFailedStep.Load() // a new pause by hand has no notice
+	isOwn := a.isAtOwnHit(u, state) || state.Stop == a.shownStop.Load() || isLeftByStep
 	if state.State == api.Paused && !isOwn {
 		u.out.Linef("The fleet is stopped for another client, and not at your breakpoint.")
 		u.out.Holds(state.Holds)
