@@ -14,11 +14,13 @@ import (
 	"k8s.io/client-go/tools/cache"
 
 	"lull.example/lull/internal/kube"
+	"lull.example/lull/internal/kube/webhook"
 )
 
 // A clusterCache follows the objects that the tasks compare. Nobody may change what it returns.
 type clusterCache struct {
 	pods, nodes, namespaces, tickets cache.Store
+	stops                            cache.Store // the events with webhook.StopReason
 }
 
 // watchCluster returns once the cache is full.
@@ -38,6 +40,8 @@ func watchCluster(ctx context.Context, cluster kubernetes.Interface, resources d
 	tickets := resources.Resource(ticketResource)
 	c := &clusterCache{
 		pods: follow(all("pods"), &core.Pod{}), nodes: follow(all("nodes"), &core.Node{}), namespaces: follow(all("namespaces"), &core.Namespace{}),
+		stops: follow(cache.NewListWatchFromClient(cluster.CoreV1().RESTClient(), "events", meta.NamespaceAll,
+			fields.OneTermEqualSelector("reason", webhook.StopReason)), &core.Event{}),
 		tickets: follow(&cache.ListWatch{
 			ListWithContextFunc:  func(ctx context.Context, o meta.ListOptions) (runtime.Object, error) { return tickets.List(ctx, o) },
 			WatchFuncWithContext: func(ctx context.Context, o meta.ListOptions) (watch.Interface, error) { return tickets.Watch(ctx, o) },

@@ -19,18 +19,22 @@ import (
 
 // boundDeletions tells each node how much fleet time its deleted pods' containers have at most. A container's hook does that
 // more exactly, but an ephemeral container has no hook, and one that is out of memory cannot run it. See the package kube/grace.
+// The count starts only once kubelet has begun the stop, since kubelet may get to a pod long after its deletion.
 func (c *controller) boundDeletions(ctx context.Context) error {
 	deleted := slices.DeleteFunc(list[core.Pod](c.cache.pods), func(pod *core.Pod) bool {
 		return pod.DeletionGracePeriodSeconds == nil || *pod.DeletionGracePeriodSeconds == 0 || pod.Annotations[kube.GraceAnnotation] == ""
 	})
+	stops := list[core.Event](c.cache.stops)
 	return askEach(deleted, func(pod *core.Pod) error {
-		_, err := c.bound(ctx, pod)
+		_, err := c.bound(ctx, pod, func(container core.ContainerStatus) bool {
+			return slices.ContainsFunc(stops, func(e *core.Event) bool { return webhook.BeginsStop(e, pod, container) })
+		})
 		return err
 	})
 }
 
 // bound does that for one pod, and returns the fleet time that its node still gives it.
-func (c *controller) bound(ctx context.Context, pod *core.Pod) (longest time.Duration, _ error) {
+func (c *controller) bound(ctx context.Context, pod *core.Pod, isStopping func(core.ContainerStatus) bool) (longest time.Duration, _ error) {
 	needs, isLengthened := timeToStop(pod)
 	own, _ := strconv.ParseInt(pod.Annotations[kube.GraceAnnotation], 10, 64)
 	if !isLengthened && *pod.DeletionGracePeriodSeconds > own { // a shorter one may be a second deletion's, which kubelet ignores
@@ -38,7 +42,7 @@ func (c *controller) bound(ctx context.Context, pod *core.Pod) (longest time.Dur
 	}
 	for _, container := range statusesOf(pod) {
 		id := idOf(container)
-		if container.State.Running == nil || id == "" {
+		if container.State.Running == nil || id == "" || needs != kube.KubeletCounts && !isStopping(container) {
 			continue
 		}
 		answer, err := askNode(ctx, http.MethodPost, pod.Status.HostIP, "/end/"+url.PathEscape(id)+"/"+needs.String(), c.Enroller.Key.Warrant(id, needs))
@@ -66,7 +70,8 @@ func (c *controller) spareDeletedPods(ctx context.Context) (err error) {
 		return nil
 	}
 	pod := findEndangered(status, list[core.Pod](c.cache.pods), time.Now(), func(pod *core.Pod) time.Duration {
-		left, _ := c.bound(ctx, pod) // with no answer, it may need its whole period
+		isStopping := func(core.ContainerStatus) bool { return true } // its event may have expired by now
+		left, _ := c.bound(ctx, pod, isStopping)                      // with no answer, it may need its whole period
 		return left
 	})
 	if pod == nil {

@@ -92,9 +92,13 @@ func TestANoteOfAnEarlierContainerIsIgnored(t *testing.T) {
 	if left, found := notes.asked(container, first); !found || left != testPeriod {
 		t.Fatalf("its own note gives %v, %v", left, found)
 	}
-	must.Succeed(t, notes.Write(container, first.Start-1, 0))
+	must.Succeed(t, notes.Write(container, first.Start-1, 0, must.Get(thisBoot())))
 	if _, found := notes.asked(container, first); found {
 		t.Error("a container would be killed for the note of one that had its namespace's number before")
+	}
+	must.Succeed(t, notes.Write(container, first.Start+1, 0, "an-earlier-boot"))
+	if _, found := notes.asked(container, first); found {
+		t.Error("a container would be killed for a note from before its node's reboot")
 	}
 }
 

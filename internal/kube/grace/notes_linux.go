@@ -49,7 +49,11 @@ func (n Notes) EndAfter(left time.Duration) error {
 	if err != nil {
 		return err
 	}
-	return n.Write(container, self.Start, int64(left))
+	boot, err := thisBoot()
+	if err != nil {
+		return err
+	}
+	return n.Write(container, self.Start, int64(left), boot)
 }
 
 // Started returns a number that differs for each start of the caller's container, which a pod's notes outlast.
@@ -66,11 +70,19 @@ func Started() (uint64, error) {
 
 // asked returns the time that EndAfter gave the container of a process.
 // The kernel gives a namespace's number out again, so a note counts only for a process that is as old as its writer.
+// A pod's notes outlast a reboot, after which ages count from zero again.
 func (n Notes) asked(container string, process proc.ID) (left time.Duration, found bool) {
 	var writerStart uint64
+	var writerBoot string
 	top := "root" + strings.Repeat("/..", deepestChroot) // which stops at the container's own root
-	found = Notes(proc.Path(process.Pid, top+string(n))).Read(container, &writerStart, &left)
-	return left, found && process.Start <= writerStart
+	found = Notes(proc.Path(process.Pid, top+string(n))).Read(container, &writerStart, &left, &writerBoot)
+	boot, err := thisBoot()
+	return left, found && err == nil && writerBoot == boot && process.Start <= writerStart
+}
+
+func thisBoot() (string, error) {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(id)), err
 }
 
 // containerOf names a process's mount namespace. That is the one namespace which a pod's containers never share.

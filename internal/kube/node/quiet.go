@@ -3,12 +3,13 @@ package node
 import (
 	"context"
 	"slices"
-	"strings"
 
 	core "k8s.io/api/core/v1"
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/client-go/kubernetes"
+
+	"lull.example/lull/internal/kube/webhook"
 )
 
 // FindStopping names a container that kubelet is stopping on a node, or returns "".
@@ -19,7 +20,7 @@ func FindStopping(ctx context.Context, cluster kubernetes.Interface, node string
 	where := func(field, value string) meta.ListOptions {
 		return meta.ListOptions{FieldSelector: fields.OneTermEqualSelector(field, value).String()}
 	}
-	kills, err := cluster.CoreV1().Events(meta.NamespaceAll).List(ctx, where("reason", "Killing"))
+	kills, err := cluster.CoreV1().Events(meta.NamespaceAll).List(ctx, where("reason", webhook.StopReason))
 	if err != nil {
 		return "", err
 	}
@@ -34,10 +35,7 @@ func FindStopping(ctx context.Context, cluster kubernetes.Interface, node string
 func findStopping(pods []core.Pod, kills []core.Event) string {
 	for _, pod := range pods {
 		for _, c := range slices.Concat(pod.Status.InitContainerStatuses, pod.Status.ContainerStatuses, pod.Status.EphemeralContainerStatuses) {
-			isKill := func(e core.Event) bool {
-				return e.InvolvedObject.UID == pod.UID && strings.HasSuffix(e.InvolvedObject.FieldPath, "{"+c.Name+"}") &&
-					e.LastTimestamp.After(c.State.Running.StartedAt.Time)
-			}
+			isKill := func(e core.Event) bool { return webhook.BeginsStop(&e, &pod, c) }
 			if c.State.Running != nil && (pod.DeletionTimestamp != nil || slices.ContainsFunc(kills, isKill)) {
 				return "container " + c.Name + " of pod " + pod.Namespace + "/" + pod.Name
 			}

@@ -25,6 +25,8 @@ const (
 	maxRedirects = 10
 )
 
+var errNotStarted = errors.New("the command cannot be started")
+
 // An action does what kubelet would for a probe or a hook. It ends with its context.
 type action func(context.Context) error
 
@@ -69,7 +71,7 @@ func runCommand(ctx context.Context, args []string) error {
 	command.Stderr, command.SysProcAttr = command.Stdout, &syscall.SysProcAttr{Setpgid: true}
 	err = command.Start()
 	if err != nil {
-		return err
+		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", errNotStarted, err))
 	}
 	defer context.AfterFunc(ctx, func() {
 		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // they may have ended

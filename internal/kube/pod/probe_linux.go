@@ -71,7 +71,14 @@ func runProbe(ctx context.Context, now fleetClock, notes grace.Notes, args []str
 	}
 	began = now()
 	verdict := now.probe(ctx, *timeout, act)
-	if verdict == nil {
+	// Kubelet discards a try whose command cannot start, and no exit status asks for that. So do what changes nothing:
+	// a startup probe gives no verdict, a liveness probe passes, and a readiness probe fails, as it has from the start.
+	for *kind == "startup" && errors.Is(verdict, errNotStarted) {
+		now.sleep(ctx, *period)
+		began = now()
+		verdict = now.probe(ctx, *timeout, act)
+	}
+	if verdict == nil || *kind == "liveness" && errors.Is(verdict, errNotStarted) {
 		notes.Remove(note)
 		if *threshold > 0 {
 			notes.Remove(graceNote(*container))

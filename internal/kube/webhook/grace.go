@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	core "k8s.io/api/core/v1"
@@ -22,6 +23,15 @@ func countSidecars(pod *core.Pod) (count int) {
 		}
 	}
 	return count
+}
+
+// StopReason is the reason of the event that kubelet records as it begins to stop a container, before the container's hook.
+const StopReason = "Killing"
+
+// BeginsStop reports whether an event with StopReason is about the present run of a running container.
+func BeginsStop(e *core.Event, pod *core.Pod, c core.ContainerStatus) bool {
+	return e.InvolvedObject.UID == pod.UID && strings.HasSuffix(e.InvolvedObject.FieldPath, "{"+c.Name+"}") &&
+		e.LastTimestamp.After(c.State.Running.StartedAt.Time)
 }
 
 // TimeToStop returns the most fleet time that a pod takes to stop, if hooks use up a grace period of so many seconds.

@@ -23,7 +23,7 @@ metadata: {name: lull-nodes}
 {{ include "lull.account" (dict "name" "lull-control" "namespace" $namespace
   "cluster" `
   - {apiGroups: [""], resources: [nodes, namespaces], verbs: [get, list, watch]}
-  - {apiGroups: [""], resources: [pods], verbs: [list, watch]}
+  - {apiGroups: [""], resources: [pods, events], verbs: [list, watch]}
   - {apiGroups: [batch], resources: [jobs], verbs: [get]}
   - {apiGroups: [authorization.k8s.io], resources: [subjectaccessreviews], verbs: [create]}
   - {apiGroups: [lull.example], resources: [tickets], verbs: [list, watch, delete]}

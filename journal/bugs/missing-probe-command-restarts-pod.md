@@ -1,0 +1,11 @@
+# A probe whose program was missing restarted its container
+
+Found by a model tester of Kubernetes. Without lull, kubelet discards a try whose command cannot start.
+
+**Cause.** The helper reported that as a failure.
+
+**Fix.** No exit status makes kubelet discard a try. So such a liveness probe passes, a startup probe tries again with no verdict, and a readiness probe still fails.
+
+**Cost.** Kubelet records no event for the first two. A ready container whose readiness command stops being startable becomes unready.
+
+**Test.** `TestAProbeThatCannotStartRestartsNothing` in internal/kube/pod.

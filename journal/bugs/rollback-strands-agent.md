@@ -1,0 +1,10 @@
+# Going back to the fifth release with Helm left a node with no agent
+
+Found by a model tester of Kubernetes. Helm timed out, and the coordinators stayed on the newer image.
+
+**Cause.** Two fields outlived the newer chart. The API server had copied the agents' `serviceAccountName` to its alias `serviceAccount`, and Helm deleted that account.
+The upgrade's hook was a second manager of the coordinators' `updateStrategy`, so Helm left it at `OnDelete`.
+
+**Fix.** The chart sets the alias too, and the hook gives up its field.
+
+**Test.** `TestARollbackBringsRollingUpdatesBack` and `TestARollbackTakesTheAgentsAccountAway` in internal/kube/install.
