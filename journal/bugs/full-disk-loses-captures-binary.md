@@ -9,3 +9,5 @@ Found by a model tester of disk and network faults. A new build was captured and
 **Cost.** A deleted binary keeps its room until that copy is made. An agent that restarts before then no longer has it.
 
 **Test.** `TestAHostServesABuildThatItsDiskHasRefused` in e2e/sharing.
+
+A model reviewer found two races in this fix by reading. An older list of builds could replace a newer one, and a binary could be missed as it moved to the store. Both are closed, with no test.

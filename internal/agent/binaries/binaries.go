@@ -31,6 +31,8 @@ type Keeper struct {
 	changed func()
 	needed  func() ([]string, error)
 
+	listing sync.Mutex // so that an older list replaces no newer one
+
 	kept   atomic.Pointer[[]target.BuildID]
 	copies sync.Map // by target.BuildID: a *copying
 	held   sync.Map // by target.BuildID: a *pinned that the disk has refused
@@ -54,6 +56,9 @@ func Open(dir string, members *members.Table, changed func(), needed func() ([]s
 func (k *Keeper) Kept() []target.BuildID { return *k.kept.Load() }
 
 func (k *Keeper) list() {
+	defer k.changed()
+	k.listing.Lock()
+	defer k.listing.Unlock()
 	var ids []target.BuildID
 	for _, kept := range k.store.List() {
 		ids = append(ids, kept.ID)
@@ -64,7 +69,6 @@ func (k *Keeper) list() {
 		}
 	}
 	k.kept.Store(&ids)
-	k.changed()
 }
 
 // Part answers hostapi.GetBuild. The host that is chosen for that keeps a copy, in case the coordinator loses its own.
@@ -89,9 +93,13 @@ func (k *Keeper) Part(ctx context.Context, request hostapi.BuildRequest) (hostap
 		return part, err
 	}
 	k.awaitCopy(ctx, request.Build)
+	part, notHeld := k.heldPart(request) // first, since a binary moves from there to the store
+	if notHeld == nil {
+		return part, nil
+	}
 	file, err := k.store.Get(request.Build)
 	if err != nil {
-		return k.heldPart(request)
+		return part, notHeld
 	}
 	return builds.Part(file, request.Offset)
 }
