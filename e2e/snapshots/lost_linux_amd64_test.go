@@ -123,7 +123,10 @@ func TestAnAgentThatIsStoppedAfterItsServicesSendsTheirSnapshot(t *testing.T) {
 		})
 	}
 	killReader()
-	rig.Must(a.Until(t.Context(), func(s api.Status) bool { return len(s.Hosts) == 0 }))
+	rig.Until(t, "the hosts have left", func() bool {
+		s, err := a.Status(t.Context())
+		return err == nil && len(s.Hosts) == 0
+	})
 	equal(t, "its note", awaitStored(u, hit).Note, "")
 	equal(t, "its own value", u.Print("main.role", "--hit", hit.ID), `"router"`)
 	equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"c7"`)

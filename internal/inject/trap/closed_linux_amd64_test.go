@@ -11,9 +11,12 @@ import (
 	"lull.example/lull/internal/inject/tracee"
 )
 
-// everyCall returns a call of each method but those of the exec stop. An argument is the one of its type among some, or else zero.
+// everyCall returns a call of each method but Close and those of the exec stop. An argument is the one of its type among some, or else zero.
 func everyCall(p *Process, some ...any) (calls []func()) {
-	for _, method := range reflect.ValueOf(p).Methods() {
+	for about, method := range reflect.ValueOf(p).Methods() {
+		if about.Name == "Close" {
+			continue
+		}
 		var args []reflect.Value
 		for in := range method.Type().Ins() {
 			arg := reflect.Zero(in)
