@@ -124,6 +124,14 @@ func TestATurnThatKeepsNoOthersDataStaysWithItsMessage(t *testing.T) {
 	}
 }
 
+func TestABufferThatIsResetAfterUseKeepsItsTurnsMessage(t *testing.T) {
+	var lost error
+	if added := editsOfTurn(t, "encoder.Encode(o)\nwork(text.String())\ntext.Reset()"); strings.Contains(added, "lullDrop()") {
+		lost = fmt.Errorf("it added %s", added)
+	}
+	knownbug.Expect(t, "reused-buffer-loses-tag", lost)
+}
+
 func TestATurnThatWorksOnOthersDataLeavesItsMessage(t *testing.T) {
 	const flush = "{ kept = append(kept, s); work(kept[0]) }"
 	for turn, ends := range map[string]bool{
