@@ -15,7 +15,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -194,4 +196,21 @@ func (o *owners) checkMine() {
 			}
 		}
 	}
+}
+
+func TestAStopHasItsTraceThoughItsReaderIsSlow(t *testing.T) {
+	t.Parallel()
+	o := startOwners(t, rig.Program(rig.Lull(), source+"/owners"))
+	o.Admin.Do("break", "front", "main.leaf", "--times", "1")
+	reader := rig.Ask[api.Status](o.Admin, "status").Readers[0].PID
+	rig.Halt(t, reader)
+	id, sent := slices.Index(o.ways, "detached"), make(chan error, 1)
+	go func() { sent <- o.send(id) }()
+	time.Sleep(time.Second) // the stall itself
+	rig.Check(t, syscall.Kill(reader, syscall.SIGCONT))
+	if hit := o.Admin.Wait(); hit.Trace != traceOf(id) {
+		t.Errorf("the hit has the trace %q, and the note %q", hit.Trace, hit.Note)
+	}
+	o.Admin.Do("continue")
+	rig.Check(t, <-sent)
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -44,7 +45,12 @@ func (a *hitService) stop(p *visit) (refusal string) {
 		traced = new(image.Image)
 	}
 	p.record.Kind = api.HitStop
-	p.noteRequest(traced)
+	if traced.GuessesTrace() && a.pauses.Extend(p.At(), pause.TestLimit, time.Now()) == nil { // the reader has as long as for a condition
+		p.noteRequest(traced, hostapi.TestLimit)
+		_ = a.pauses.Extend(p.At(), pause.AnswerLimit, time.Now()) // if it is too late, Shown says so
+	} else {
+		p.noteRequest(traced, tracePatience)
+	}
 	ruling, err := uplink.Insist(p.Context(), &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: p.record, At: p.At(), Origin: originOf(traced.Chain)})
 	switch {
 	case err == nil && ruling.Pause == 0:
@@ -79,9 +85,10 @@ func (p *visit) isResting() bool {
 	return p.intent.Rationed && isKnown && time.Now().Before(until.(time.Time))
 }
 
-func (p *visit) noteRequest(traced *image.Image) {
+func (p *visit) noteRequest(traced *image.Image, patience time.Duration) {
 	if p.record.Goroutine = traced.Goroutine; p.record.Trace == "" {
-		p.record.Trace = p.hits.traceIn(traced, p.Thread)
+		trace, note := p.hits.traceIn(traced, p.Thread, patience)
+		p.record.Trace, p.record.Note = trace, cmp.Or(p.record.Note, note)
 	}
 }
 

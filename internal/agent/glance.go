@@ -185,7 +185,7 @@ func (g *glance) keep() (refusal string) {
 		return g.err.Error()
 	}
 	g.release()
-	v.noteRequest(v.stacks)
+	v.noteRequest(v.stacks, glanceTracePatience)
 	v.record.Kind = api.HitSnapshot
 	_, err := uplink.Insist(g.verdict, &a.uplink, hostapi.KeepSighting, hostapi.SightingVerdict{Name: g.name, Hit: &v.record.Hit, IsInTime: g.isInTime})
 	if err != nil {
