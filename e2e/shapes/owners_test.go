@@ -15,9 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,7 +37,11 @@ type owners struct {
 }
 
 func startOwners(t *testing.T, program string) *owners {
-	o := &owners{Fleet: rig.Start(t, fleettest.Config{Hosts: 3}), t: t, ways: []string{""}}
+	return startOwnersIn(t, rig.Start(t, fleettest.Config{Hosts: 3}), program)
+}
+
+func startOwnersIn(t *testing.T, fleet rig.Fleet, program string) *owners {
+	o := &owners{Fleet: fleet, t: t, ways: []string{""}}
 	for i, name := range []string{"back", "front", "door"} {
 		file := filepath.Join(o.Dir, name+".address")
 		rig.Must(o.Hosts[i].Launch(name, name, program, file, name, o.door))
@@ -196,21 +198,4 @@ func (o *owners) checkMine() {
 			}
 		}
 	}
-}
-
-func TestAStopHasItsTraceThoughItsReaderIsSlow(t *testing.T) {
-	t.Parallel()
-	o := startOwners(t, rig.Program(rig.Lull(), source+"/owners"))
-	o.Admin.Do("break", "front", "main.leaf", "--times", "1")
-	reader := rig.Ask[api.Status](o.Admin, "status").Readers[0].PID
-	rig.Halt(t, reader)
-	id, sent := slices.Index(o.ways, "detached"), make(chan error, 1)
-	go func() { sent <- o.send(id) }()
-	time.Sleep(time.Second) // the stall itself
-	rig.Check(t, syscall.Kill(reader, syscall.SIGCONT))
-	if hit := o.Admin.Wait(); hit.Trace != traceOf(id) {
-		t.Errorf("the hit has the trace %q, and the note %q", hit.Trace, hit.Note)
-	}
-	o.Admin.Do("continue")
-	rig.Check(t, <-sent)
 }

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -45,7 +44,7 @@ func (a *hitService) stop(p *visit) (refusal string) {
 		traced = new(image.Image)
 	}
 	p.record.Kind = api.HitStop
-	if traced.GuessesTrace() && a.pauses.Extend(p.At(), pause.TestLimit, time.Now()) == nil { // the reader has as long as for a condition
+	if traced.GuessesTrace() && p.holdForReader() {
 		p.noteRequest(traced, hostapi.TestLimit)
 		_ = a.pauses.Extend(p.At(), pause.AnswerLimit, time.Now()) // if it is too late, Shown says so
 	} else {
@@ -85,10 +84,17 @@ func (p *visit) isResting() bool {
 	return p.intent.Rationed && isKnown && time.Now().Before(until.(time.Time))
 }
 
+// holdForReader gives a reader as long as for a condition, once the coordinator has shown that it can be called.
+func (p *visit) holdForReader() bool {
+	_, err := uplink.Insist(p.Context(), &p.hits.uplink, hostapi.ReadPasses, hostapi.PassList{})
+	return err == nil && p.hits.pauses.Extend(p.At(), pause.TestLimit, time.Now()) == nil
+}
+
 func (p *visit) noteRequest(traced *image.Image, patience time.Duration) {
 	if p.record.Goroutine = traced.Goroutine; p.record.Trace == "" {
-		trace, note := p.hits.traceIn(traced, p.Thread, patience)
-		p.record.Trace, p.record.Note = trace, cmp.Or(p.record.Note, note)
+		ctx, cancel := context.WithTimeout(p.verdictContext(), patience)
+		defer cancel()
+		p.hits.noteTraceIn(ctx, &p.record, traced, p.Thread, p.glance == nil)
 	}
 }
 

@@ -103,7 +103,7 @@ func (a *host) fleetNow() time.Time {
 // describeStep is describe for the end of a step.
 func (a *host) describeStep(p *parked.Thread) hostapi.HitRecord {
 	record := a.describe(p, hostapi.Intent{}, nil)
-	record.Trace, record.Note = a.traceOf(p)
+	a.noteTrace(&record, p)
 	return record
 }
 

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"lull.example/lull/internal/agent/parked"
@@ -18,7 +19,7 @@ const tracePatience = pause.AnswerLimit / 2
 // glanceTracePatience is shorter, since the forks of a snapshot wait meanwhile.
 const glanceTracePatience = 500 * time.Millisecond
 
-const traceUnknown = "no reader answered in time to prove its trace id"
+const traceUnknown = "its trace id is unknown, since no reader proved it in time"
 
 // giveTagKey is for members that began before this host knew the fleet's key.
 func (a *host) giveTagKey(key token.TagKey) {
@@ -32,32 +33,32 @@ func (a *host) giveTagKey(key token.TagKey) {
 	}
 }
 
-// traceOf returns the trace id of the request that a stopped thread is proven to work for, or "". A note says if that is unknown.
-func (a *host) traceOf(p *parked.Thread) (trace, note string) {
+// noteTrace gives a step's end the trace id of the request that its thread is proven to work for.
+func (a *host) noteTrace(record *hostapi.HitRecord, p *parked.Thread) {
 	if records, err := p.Member.Local.CallRecords(p.Member.Local); err != nil || !records.HasTraces() {
-		return "", ""
+		return
 	}
 	traced, err := p.Member.CopyHit(p.Hit, copier.Options{StacksOnly: true})
 	if err != nil {
-		return "", ""
+		return
 	}
-	return a.traceIn(traced, p, tracePatience)
+	ctx, cancel := context.WithTimeout(a.ctx, tracePatience)
+	defer cancel()
+	a.noteTraceIn(ctx, record, traced, p, false)
 }
 
-// traceIn is traceOf for a thread whose stacks have been copied. If only a context would prove the id, a reader is asked.
-func (a *host) traceIn(traced *image.Image, p *parked.Thread, patience time.Duration) (trace, note string) {
+// noteTraceIn is for a thread whose stacks have been copied. If only a context would prove the id, a reader is asked.
+func (a *host) noteTraceIn(ctx context.Context, record *hostapi.HitRecord, traced *image.Image, p *parked.Thread, holdsFleet bool) {
 	if !traced.GuessesTrace() {
-		return traced.SureTrace(), ""
+		record.Trace = traced.SureTrace()
+		return
 	}
+	var reading hostapi.Reading
 	m, err := p.Member.CopyHit(p.Hit, copier.Options{})
-	if err != nil {
-		return "", ""
+	if err == nil {
+		reading, err = a.readPass(ctx, hostapi.Pass{Part: a.partOf(p.Member, m), Holds: holdsFleet, Breakpoint: record.Breakpoint})
 	}
-	ctx, cancel := context.WithTimeout(a.ctx, patience)
-	defer cancel()
-	reading, err := a.readPass(ctx, hostapi.Pass{Part: a.partOf(p.Member, m)})
-	if err != nil {
-		return "", traceUnknown
+	if record.Trace = reading.Trace; err != nil {
+		record.Warning = strings.TrimPrefix(record.Warning+"; "+traceUnknown, "; ")
 	}
-	return reading.Trace, ""
 }

@@ -195,7 +195,7 @@ type Hit struct {
 	Note string `json:"note,omitempty"`
 	// LetGo says that a stop, snapshot or record gave way to other work on the fleet, or was lost to a fault, as its Note says. It does not use up its breakpoint's Times.
 	LetGo bool `json:"let_go,omitempty"`
-	// Warning says why the hit may not have met its condition after all.
+	// Warning says why the hit may not have met its condition after all, or that its trace id is unknown.
 	Warning string `json:"warning,omitempty"`
 	// Returned has the results of the function that a step has just left.
 	Returned []Variable `json:"returned,omitempty"`

@@ -381,7 +381,7 @@ func (r *Runner) arriveInPlace(step uint64, p *parked.Thread, plan hostapi.LegPl
 
 func (r *Runner) arrival(step uint64, p *parked.Thread, plan hostapi.LegPlan) hostapi.StepReport {
 	record := r.config.Describe(p)
-	record.Kind, record.Note, record.Returned, record.LineInferred = api.HitStep, cmp.Or(plan.Note, record.Note), plan.Returned, plan.At.LineInferred
+	record.Kind, record.Note, record.Returned, record.LineInferred = api.HitStep, plan.Note, plan.Returned, plan.At.LineInferred
 	record.File, record.Line, record.Function, record.Goroutine = plan.At.File, plan.At.Line, plan.At.Function, plan.At.Place.Goroutine
 	report := hostapi.StepReport{StepID: hostapi.StepID{Step: step}, Arrived: &hostapi.Announcement{Hit: record, At: p.At()}}
 	if r.config.Parked.IsAlsoRecorded(p) {
