@@ -70,6 +70,11 @@ func runCommand(ctx context.Context, args []string) error {
 	}
 	command.Stderr, command.SysProcAttr = command.Stdout, &syscall.SysProcAttr{Setpgid: true}
 	err = command.Start()
+	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOEXEC) {
+		if _, missing := exec.LookPath(command.Path); missing == nil { // runc checks only this much before it calls a command started
+			return err
+		}
+	}
 	if err != nil {
 		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", errNotStarted, err))
 	}

@@ -3,15 +3,19 @@ package pod
 import (
 	"context"
 	"errors"
-	"os/exec"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/kube/grace"
 )
 
 func TestAProbeThatCannotStartRestartsNothing(t *testing.T) {
 	const missing = "no-such-program"
+	script := filepath.Join(t.TempDir(), "check")
+	must.Succeed(t, os.WriteFile(script, []byte("#!/no/such/shell\n"), 0o700))
 	for _, test := range []struct {
 		kind     string
 		commands []string // one for each try that the verdict takes
@@ -20,6 +24,7 @@ func TestAProbeThatCannotStartRestartsNothing(t *testing.T) {
 		{"liveness", []string{missing}, "passed"},
 		{"liveness", []string{"/dev/null"}, "passed"},
 		{"liveness", []string{"false"}, "failed"},
+		{"liveness", []string{script}, "failed"},
 		{"readiness", []string{missing}, "not started"},
 		{"startup", []string{missing, missing, "true"}, "passed"},
 		{"startup", []string{missing, "false"}, "failed"},
@@ -34,10 +39,10 @@ func TestAProbeThatCannotStartRestartsNothing(t *testing.T) {
 			}, nil
 		})
 		got := "passed"
-		if errors.As(err, new(*exec.ExitError)) {
-			got = "failed"
-		} else if err != nil {
+		if errors.Is(err, errNotStarted) {
 			got = "not started"
+		} else if err != nil {
+			got = "failed"
 		}
 		if got != test.want {
 			t.Errorf("a %s probe of %q has %s (%v), want %s", test.kind, test.commands, got, err, test.want)
