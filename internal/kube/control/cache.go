@@ -71,6 +71,11 @@ func (c *clusterCache) isEnrolled(name string) bool {
 	return found && namespace.(*core.Namespace).Labels[kube.EnrolLabel] == "true"
 }
 
+func (c *clusterCache) isBeingDeleted(name string) bool {
+	namespace, found, _ := c.namespaces.GetByKey(name) // a store in memory does not fail
+	return found && namespace.(*core.Namespace).DeletionTimestamp != nil
+}
+
 // pod returns nil for a pod that is not known.
 func (c *clusterCache) pod(namespace, name string) *core.Pod {
 	object, _, _ := c.pods.GetByKey(namespace + "/" + name) // a store in memory does not fail

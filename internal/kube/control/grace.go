@@ -27,6 +27,9 @@ func (c *controller) boundDeletions(ctx context.Context) error {
 	stops := list[core.Event](c.cache.stops)
 	return askEach(deleted, func(pod *core.Pod) error {
 		_, err := c.bound(ctx, pod, func(container core.ContainerStatus) bool {
+			if c.cache.isBeingDeleted(pod.Namespace) && !webhook.CountsGrace(pod, container.Name) { // such a namespace takes no events
+				return true
+			}
 			return slices.ContainsFunc(stops, func(e *core.Event) bool { return webhook.BeginsStop(e, pod, container) })
 		})
 		return err

@@ -11,6 +11,7 @@ import (
 	"k8s.io/client-go/tools/cache"
 
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/kube"
 )
 
 // nodeCalls stands in for a node's plugin, and has the paths that were asked for.
@@ -28,11 +29,16 @@ func TestAGracePeriodCountsOnlyOnceKubeletBeginsTheStop(t *testing.T) {
 		stopped string        // the container of kubelet's event
 		after   time.Duration // since the container's start
 		seconds int64         // if the deletion names a period
+		doomed  bool          // its namespace is being deleted
+		older   bool          // its hook is the fifth release's
 		want    []string
 	}{
 		"kubelet has begun":               {stopped: "main", after: time.Minute, want: []string{"/end/id/35s"}},
 		"it has stopped only another":     {stopped: "logs", after: time.Minute},
 		"it has stopped an earlier run":   {stopped: "main", after: -time.Minute},
+		"its hook counts, with no events": {doomed: true},
+		"nothing else can count":          {doomed: true, older: true, want: []string{"/end/id/35s"}},
+		"an older pod's has not begun":    {older: true},
 		"a shorter period has not begun":  {seconds: 5},
 		"a longer period is told at once": {seconds: 300, want: []string{"/end/id/-1ns"}},
 	} {
@@ -43,7 +49,16 @@ func TestAGracePeriodCountsOnlyOnceKubeletBeginsTheStop(t *testing.T) {
 		}
 		container := &pod.Status.ContainerStatuses[0]
 		container.ContainerID, container.State.Running.StartedAt = "containerd://id", started
-		c := &controller{cache: &clusterCache{pods: cache.NewStore(cache.MetaNamespaceKeyFunc), stops: cache.NewStore(cache.MetaNamespaceKeyFunc)}}
+		if test.older {
+			pod.Spec.Containers[0].Lifecycle.PreStop.Exec.Command = []string{kube.Helper, "stop"}
+		}
+		store := func() cache.Store { return cache.NewStore(cache.MetaNamespaceKeyFunc) }
+		c := &controller{cache: &clusterCache{pods: store(), stops: store(), namespaces: store()}}
+		namespace := &core.Namespace{ObjectMeta: meta.ObjectMeta{Name: pod.Namespace}}
+		if test.doomed {
+			namespace.DeletionTimestamp = &started
+		}
+		must.Succeed(t, c.cache.namespaces.Add(namespace))
 		must.Succeed(t, c.cache.pods.Add(pod))
 		must.Succeed(t, c.cache.stops.Add(&core.Event{
 			InvolvedObject: core.ObjectReference{FieldPath: "spec.containers{" + test.stopped + "}"}, LastTimestamp: meta.NewTime(started.Add(test.after)),

@@ -3,6 +3,7 @@ package webhook
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -61,6 +62,14 @@ func (e Enroller) rewritePreStop(pod *core.Pod, c *core.Container, helper string
 	command := []string{helper, "stop", "-container=" + c.Name, fmt.Sprintf("-grace=%ds", grace), fmt.Sprint("-turn=", turn)}
 	c.Lifecycle = cmp.Or(c.Lifecycle, &core.Lifecycle{})
 	c.Lifecycle.PreStop = e.behind(command, pod, c, cmp.Or(c.Lifecycle.PreStop, &core.LifecycleHandler{}))
+}
+
+// CountsGrace reports whether a container has the hook of rewritePreStop.
+func CountsGrace(pod *core.Pod, container string) bool {
+	return slices.ContainsFunc(slices.Concat(pod.Spec.InitContainers, pod.Spec.Containers), func(c core.Container) bool {
+		return c.Lifecycle != nil && c.Lifecycle.PreStop != nil && c.Lifecycle.PreStop.Exec != nil &&
+			slices.Contains(c.Lifecycle.PreStop.Exec.Command, "-container="+container)
+	})
 }
 
 // behind returns a hook in which a command of the helper's runs the container's own.
