@@ -1,6 +1,7 @@
 package snapshots
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -103,15 +105,12 @@ func TestASnapshotWhoseLeaderIsLostAtOnceIsStoredOrTakenAgain(t *testing.T) {
 	equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"c7"`)
 }
 
-// A node is drained in this order.
-func TestAnAgentThatIsStoppedAfterItsServicesSendsTheirSnapshot(t *testing.T) {
-	t.Parallel()
-	a := startAtlas(t, fleettest.Config{}, 0)
-	u := a.Admin
-	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot", "--times", "2")
-	killReader := a.haltReader()
+// drainWhileStoring stops the services and then their agents, as a node's drain does. Nothing is stored until killReader is called.
+func (a atlas) drainWhileStoring(t *testing.T) (hit api.Hit, killReader func()) {
+	b := rig.Ask[api.Breakpoint](a.Admin, "break", "router", route, "--snapshot", "--times", "2")
+	killReader = a.haltReader()
 	has(t, a.ask(7)(), "24c7")
-	hit := awaitHits(u, b.ID)[0]
+	hit = awaitHits(a.Admin, b.ID)[0]
 	fleettest.Stop(a.processes...)
 	for _, host := range a.Hosts {
 		rig.Check(t, host.Signal(syscall.SIGTERM))
@@ -122,6 +121,14 @@ func TestAnAgentThatIsStoppedAfterItsServicesSendsTheirSnapshot(t *testing.T) {
 				len(rig.Must(a.Status(t.Context())).Hosts) < 2
 		})
 	}
+	return hit, killReader
+}
+
+func TestAnAgentThatIsStoppedAfterItsServicesSendsTheirSnapshot(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u := a.Admin
+	hit, killReader := a.drainWhileStoring(t)
 	killReader()
 	rig.Until(t, "the hosts have left", func() bool {
 		s, err := a.Status(t.Context())
@@ -130,4 +137,18 @@ func TestAnAgentThatIsStoppedAfterItsServicesSendsTheirSnapshot(t *testing.T) {
 	equal(t, "its note", awaitStored(u, hit).Note, "")
 	equal(t, "its own value", u.Print("main.role", "--hit", hit.ID), `"router"`)
 	equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"c7"`)
+}
+
+func TestAHostLeavesThoughItEndsWhileItWaitsForItsSnapshot(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	_, killReader := a.drainWhileStoring(t)
+	rig.Check(t, a.Hosts[1].LoseMemory())
+	killReader()
+	status := rig.Must(a.Until(t.Context(), func(s api.Status) bool { return len(s.Hosts) < 2 }))
+	var showed error
+	for _, host := range status.Hosts {
+		showed = fmt.Errorf("%s had no services, and is still in the fleet", host.Name)
+	}
+	knownbug.Expect(t, "waiting-agent-never-leaves", showed)
 }
