@@ -116,3 +116,16 @@ Each is one run, on a machine whose other cores were full. The quota was 3 or 4 
 These cores cannot carry the overloaded fleet even with no breakpoint, so the long runs have half its load. The last two ran under `scripts/awake`.
 A build shared the cores in the fourth run's second half, but its first abort came after 9 s. So six snapshots a second still harm services on full cores.
 In that run 22 requests were answered with no hit listed in time, while agents were being replaced. That was not traced. The last run's aborts came about 11 s after its leader was killed.
+
+## What the sixth release's fixes cost 250 engineers
+
+`go run ./bench/crowd --fleet far --users 250 --period 2m` ran three times for each commit, in turn, on 32 threads with no other work. All snapshots were whole, none was lost, and no service noticed.
+
+| | 271bf329 | 5a0fa597 |
+|---|---|---|
+| The clock's rate | 1.00 | 1.00 |
+| From `break` until its stack is read, median, ms | 142, 143 and 149 | 147, 151 and 156 |
+| The same, p99 | 164, 182 and 185 | 171, 187 and 197 |
+| The daemons' CPU for a snapshot, ms | 824, 830 and 924 | 873, 931 and 992 |
+
+So the wait is 4 to 9 ms longer in each pair of runs, and the CPU 6 to 12% more. Most of that is the agents'.
