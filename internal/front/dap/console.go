@@ -41,10 +41,15 @@ func (d driver) Keep(ctx context.Context) error { return d.keepStop(ctx) }
 
 // consoleScope returns the frame in which the console works. A command such as `up` selects one, which holds until the user picks another in the editor.
 func (s *stop) consoleScope(editors api.Scope) api.Scope {
+	s.noteSelected(editors)
+	return s.console.own
+}
+
+// noteSelected is for each request that names a frame. The protocol has no other sign of which one the user has picked.
+func (s *stop) noteSelected(editors api.Scope) {
 	if s.console.editors != editors {
 		s.console.editors, s.console.own = editors, editors
 	}
-	return s.console.own
 }
 
 // assignment matches a line such as `b = 3`, `t += 1` or `n ++`. No command's arguments begin so.

@@ -80,6 +80,9 @@ func (a *adapter) switchBreakpoints(ctx context.Context, snapshot bool) error {
 	if !snapshot && !a.session.User.Role.Includes(api.RoleDebug) {
 		return fmt.Errorf("the role %s may not stop the fleet", a.session.User.Role)
 	}
+	if !a.recheckBreakpoints(ctx) { // one that has just taken its snapshot is gone, and must be set anew
+		return errors.New("the coordinator does not answer, so your breakpoints are as they were")
+	}
 	a.options.Snapshot, a.options.Record, a.options.Into = snapshot, 0, false
 	for _, set := range a.breakpoints {
 		for _, b := range set {

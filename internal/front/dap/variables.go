@@ -60,6 +60,7 @@ func (a *adapter) scopes(_ context.Context, arguments protocol.ScopesArguments) 
 	if a.stop == nil {
 		return nil, errRunning
 	}
+	a.stop.noteSelected(a.stop.scopes[arguments.FrameId])
 	scopes := []protocol.Scope{}
 	if scope, ok := a.stop.scopes[arguments.FrameId]; ok {
 		scopes = append(scopes, protocol.Scope{Name: "Locals", PresentationHint: "locals", VariablesReference: a.contain(container{scope: scope})})
@@ -171,6 +172,8 @@ func (a *adapter) evaluate(ctx context.Context, arguments protocol.EvaluateArgum
 	}
 	if arguments.Context == "repl" && a.stop != nil {
 		scope = a.stop.consoleScope(scope)
+	} else if arguments.FrameId != 0 && a.stop != nil {
+		a.stop.noteSelected(scope)
 	}
 	if arguments.Context == "repl" && a.isCommand(ctx, arguments.Expression, scope) {
 		return a.runCommand(ctx, arguments.Expression, scope)

@@ -5,7 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,11 +28,32 @@ type loadConfig struct {
 // usualLoad is Delve's own default.
 var usualLoad = loadConfig{FollowPointers: true, MaxVariableRecurse: 1, MaxStringLen: 64, MaxArrayValues: 64, MaxStructFields: -1}
 
-func (s *session) read(ctx context.Context, scope api.Scope, expr string, config loadConfig) (api.Variable, error) {
+func (s *session) read(ctx context.Context, scope api.Scope, expr string, first int, config loadConfig) (api.Variable, error) {
 	limits := api.RawLimits{
 		Pointers: config.FollowPointers, Levels: config.MaxVariableRecurse, Bytes: config.MaxStringLen, Elements: config.MaxArrayValues, Fields: config.MaxStructFields,
 	}
-	return api.Eval.Call(ctx, s.rpc, api.EvalRequest{Scope: scope, Expr: expr, Page: api.Page{Raw: &limits}})
+	return api.Eval.Call(ctx, s.rpc, api.EvalRequest{Scope: scope, Expr: expr, Page: api.Page{Start: first, Raw: &limits}})
+}
+
+// restOf matches `m[64:]`, by which Delve's clients ask for the later entries of a map. Go cannot slice one.
+var restOf = regexp.MustCompile(`^(.+)\[(\d+):\]$`)
+
+func (s *session) readOrPage(ctx context.Context, scope api.Scope, expr string, config loadConfig) (api.Variable, error) {
+	v, err := s.read(ctx, scope, expr, 0, config)
+	parts := restOf.FindStringSubmatch(strings.TrimSpace(expr))
+	if err == nil || parts == nil {
+		return v, err
+	}
+	first, errNumber := strconv.Atoi(parts[2])
+	rest, errRest := s.read(ctx, scope, parts[1], first, config)
+	switch {
+	case errNumber != nil || errRest != nil || rest.Raw == nil || rest.Raw.Kind != reflect.Map:
+		return v, err
+	case int64(first) >= rest.Raw.Len && rest.Raw.Problem == "":
+		return v, errors.New("map index out of bounds")
+	}
+	rest.Name = expr
+	return rest, nil
 }
 
 // readAll reads listed variables by their expressions. One that cannot be read says why.
@@ -39,7 +64,7 @@ func (s *session) readAll(ctx context.Context, scope api.Scope, listed []api.Var
 	for i, v := range listed {
 		reads.Go(func() error {
 			if v.Expr != "" && !v.Unavailable {
-				whole, err := s.read(ctx, scope, v.Expr, config)
+				whole, err := s.read(ctx, scope, v.Expr, 0, config)
 				if err != nil {
 					whole = api.Variable{Unavailable: true, Value: err.Error()}
 				}
@@ -91,7 +116,7 @@ func (s *session) eval(ctx context.Context, in evalRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	v, err := s.read(ctx, scope, in.Expr, *cmp.Or(in.Cfg, &usualLoad))
+	v, err := s.readOrPage(ctx, scope, in.Expr, *cmp.Or(in.Cfg, &usualLoad))
 	if v.Inferred { // `print` does not show the name, which has the mark of any value but a number
 		s.Log.Warnf("Note: %s is inferred from optimised code, so in rare cases it is wrong.", in.Expr)
 	}

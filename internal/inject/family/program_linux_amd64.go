@@ -35,6 +35,25 @@ func (g *Gate) KindOf(pid int) (Kind, error) {
 	return p.kind, nil
 }
 
+// RunsLull reports whether a process is known to run lull's own command, from whichever file.
+func RunsLull(pid int) bool {
+	exe, err := os.Open(proc.Path(pid, "exe"))
+	if err != nil {
+		return false
+	}
+	defer func() { _ = exe.Close() }()
+	file, err := elf.NewFile(exe)
+	return err == nil && isLull(exe, file)
+}
+
+func isLull(exe io.ReaderAt, file *elf.File) bool {
+	if file.Section(".go.buildinfo") == nil { // buildinfo would search all the data
+		return false
+	}
+	info, err := buildinfo.Read(exe)
+	return err == nil && info.Path == lullCommand
+}
+
 // LoadedGo reports whether a process is the dynamic loader, and has mapped a Go program.
 func (g *Gate) LoadedGo(t *tracee.Tracee) bool {
 	if p, err := g.programOf(t.Pid()); err != nil || !p.isLoader {
@@ -75,11 +94,11 @@ func readProgram(exe *os.File) (*program, error) {
 	if names, _ := file.DynString(elf.DT_SONAME); slices.Contains(names, "ld-linux-x86-64.so.2") {
 		p.isLoader = true
 	}
-	if file.Section(".go.buildinfo") != nil { // or buildinfo would search all the data
+	if isLull(exe, file) {
+		return &program{kind: Lull}, nil
+	}
+	if file.Section(".go.buildinfo") != nil {
 		p.kind = Go
-		if info, err := buildinfo.Read(exe); err == nil && info.Path == lullCommand {
-			return &program{kind: Lull}, nil
-		}
 		p.hasOwnLibc = file.Section(".interp") == nil && file.Section(".init") != nil
 	}
 	// Mapping is quicker than reading, and safe: a running program cannot be truncated.

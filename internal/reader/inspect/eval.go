@@ -93,7 +93,7 @@ func (s *scope) show(source string, limits values.Limits) (api.Variable, error) 
 	}
 	var result api.Variable
 	if limits.Page.Raw != nil {
-		result.Raw = new(s.renderer().Raw(v, *limits.Page.Raw))
+		result.Raw = new(s.renderer().Raw(v, *limits.Page.Raw, limits.Page.Start))
 	} else {
 		result = noteShape(describe(v, expr.Operand(source), limits))
 	}

@@ -26,17 +26,19 @@ var basicKinds = [...]reflect.Kind{
 type rawReader struct {
 	*Renderer
 	api.RawLimits
-	left int // parts
+	left  int   // parts
+	first int64 // of the outermost value's elements
 }
 
-// Raw reads a value as its type lays it out.
-func (r *Renderer) Raw(v expr.Value, limits api.RawLimits) api.RawValue {
-	return (&rawReader{r, limits, maxRawParts}).read(v, min(limits.Levels, api.MaxDepth), 0)
+// Raw reads a value as its type lays it out. If it is a collection, its elements are listed from first on.
+func (r *Renderer) Raw(v expr.Value, limits api.RawLimits, first int) api.RawValue {
+	return (&rawReader{r, limits, maxRawParts, int64(first)}).read(v, min(limits.Levels, api.MaxDepth), 0)
 }
 
 // read lists the parts of a struct or a collection unless levels is negative.
 func (r *rawReader) read(v expr.Value, levels, hops int) api.RawValue {
-	r.left--
+	first := r.first
+	r.left, r.first = r.left-1, 0
 	out := r.outline(v)
 	var err error
 	switch out.Kind {
@@ -51,7 +53,7 @@ func (r *rawReader) read(v expr.Value, levels, hops int) api.RawValue {
 		out.Parts = []api.RawValue{r.read(inner, levels, hops+1)}
 		out.Parts[0].Name = "data"
 	case reflect.String, reflect.Array, reflect.Slice, reflect.Map, reflect.Chan:
-		err = r.contents(&out, v, levels)
+		err = r.contents(&out, v, levels, first)
 	case reflect.Complex64, reflect.Complex128:
 		half := v.As(types.Typ[map[uint64]types.BasicKind{8: types.Float32, 16: types.Float64}[v.Size()]])
 		out.Parts = []api.RawValue{r.read(half, 0, 0), r.read(half.Next(1), 0, 0)}
@@ -132,7 +134,7 @@ func (r *rawReader) target(out *api.RawValue, v expr.Value, levels, hops int) er
 	return nil
 }
 
-func (r *rawReader) contents(out *api.RawValue, v expr.Value, levels int) (err error) {
+func (r *rawReader) contents(out *api.RawValue, v expr.Value, levels int, first int64) (err error) {
 	out.Len, err = v.Len()
 	if err == nil && out.Kind != reflect.Map {
 		out.Cap, err = v.Cap()
@@ -151,7 +153,7 @@ func (r *rawReader) contents(out *api.RawValue, v expr.Value, levels int) (err e
 	case isListed && out.Len > 0 && r.Elements > 0 && r.left > 0:
 		c, _ := collectionOf(v)
 		wanted := r.Elements
-		err = c.each(0, func(key, elem expr.Value) bool {
+		err = c.each(first, func(key, elem expr.Value) bool {
 			if key.Type != nil {
 				out.Parts = append(out.Parts, r.read(key, levels-1, 0))
 			}
