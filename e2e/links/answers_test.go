@@ -3,10 +3,12 @@
 package links
 
 import (
+	"errors"
 	"strings"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 )
 
 // Only the status that fasthttp sends is a failure. If nothing can replace it, the stop is still in the code that set it.
@@ -30,7 +32,10 @@ func checkReplacedStatus(f *tiesFleet) {
 // The only failure comes last, so a hit for any other request would be listed before it.
 func checkIndirectlyReplacedStatus(f *tiesFleet) {
 	f.Admin.Do("break", "ties", "error", "--log", "failed: {path}")
-	for _, way := range []string{"closure-fails", "closure-mends", "closures", "method", "returned", "pointer", "header", "wrapped", "interface"} {
+	for _, way := range []string{
+		"closure-fails", "closure-mends", "closures", "method", "returned", "pointer", "header", "wrapped", "interface",
+		"own-context", "made-context", "pooled-context", "list", "map", "recovers", "goto", "assigned", "registered",
+	} {
 		f.post("/fast/indirect/" + way)()
 	}
 	f.post("/fast/last")()
@@ -39,7 +44,14 @@ func checkIndirectlyReplacedStatus(f *tiesFleet) {
 		hits = f.Admin.Do("hits")
 		return strings.Contains(hits, "/fast/last")
 	})
-	if strings.Contains(hits, "/fast/indirect") {
+	const open = "/fast/indirect/registered"
+	var showed error
+	if strings.Contains(hits, open) {
+		showed = errors.New(open + " was answered 200, and is listed")
+	}
+	t := f.t
+	knownbug.Expect(t, "fasthttp-error-fires-for-kept-request", showed)
+	if strings.Contains(strings.ReplaceAll(hits, open, ""), "/fast/indirect") {
 		f.t.Errorf("requests that were answered 200 are listed:\n%s", hits)
 	}
 }

@@ -46,9 +46,30 @@ generic-parent true
 gateway true
 clearing-gateway true
 parent-in-job true
+handler-flushes false
+handler-after-flush true
+handler-flushes-by-helper false
+handler-flushes-requests false
+handler-flushes-elsewhere false
+worker-flushes false
+worker-after-flush true
+item-has-context true
+own-list true
+consumer-behind-wrapper false
+consumer-flushes-elsewhere false
+consumer-after-flush true
+timed-batch-has-no-tag true
+returned-batch-has-no-tag true
+channel-batch-has-no-tag true
+started-loop false
+started-helper false
+started-callback false
+started-for-itself true
+started-child-has-no-tag true
 allocations 0
 refused-question true
 unanswered-question true
+stores-no-notice true
 stored-notice true
 sarama-has-metrics true
 sarama-list true
@@ -75,6 +96,11 @@ kafkago-try-2 true
 			for _, way := range []string{"decorated", "own-type", "function", "literal", "parent-in-job"} {
 				got = expectFalse(got, way, func(showed error) { knownbug.Expect(t, "indirect-code-loses-tag", showed) })
 			}
+			for _, way := range []string{"timed-batch-has-no-tag", "returned-batch-has-no-tag", "channel-batch-has-no-tag"} {
+				got = expectFalse(got, way, func(showed error) { knownbug.Expect(t, "batched-work-credited-to-last-message", showed) })
+			}
+			got = expectFalse(got, "started-child-has-no-tag", func(showed error) { knownbug.Expect(t, "untagged-message-gets-starters-tag", showed) })
+			got = expectFalse(got, "stores-no-notice", func(showed error) { knownbug.Expect(t, "hidden-advisory-stalls-consumer", showed) })
 			got = expectFalse(got, "clearing-gateway", func(showed error) { knownbug.Expect(t, "gateway-clears-token", showed) })
 			got = expectFalse(got, "unanswered-question", func(showed error) { knownbug.Expect(t, "question-delays-publish", showed) })
 			if err != nil || got != want {

@@ -20,7 +20,7 @@ Partly fixed. Found by a model tester of the fixes for [kept jobs](kept-job-gets
 | A consumer passes an address as an interface to another package, with its message's data | That is taken for a write. | Counting only writers that are known by name kept the tag. But a page that a template had filled in an earlier turn then passed for the current message's. A wrong sender is worse. |
 | A worker publishes through a decorator, or a function value | Only a function that itself calls the library gives it its context. | Passing the context on kept the tag, but [gave it to others' messages](decorated-batch-gets-flushers-tag.md), and was undone. |
 | A consumer passes a map that counts to a helper, and its package lists some map of that type | [Such maps are told apart only by type](counting-map-loses-tag.md). | That fix mended the packages which list none. |
-| A consumer looks up what it has kept through a method | The method's result is taken for any message's data, whatever its key. | Nothing yet. |
+| A consumer looks up what it has kept through a method | The method's result is taken for any message's data, whatever its key. | Trusting a call that is given the message's data kept the tag. But `swap(order)`, which returns the order before, then passed for the current message's. |
 | A context's `Value` asks a context in another struct that it points to | Only that method says which pointer leads to its parent, and to call it can deadlock. | Nothing yet. Following every pointer would also reach other requests' contexts. |
 
 **Tests.** `TestATurnThatKeepsNoOthersDataStaysWithItsMessage`, and the ways `decorated`, `own-type`, `function`, `literal` and `parent-in-job` of testdata/links/senders, are expected to fail.

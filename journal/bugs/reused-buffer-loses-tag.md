@@ -1,9 +1,11 @@
 # A consumer that reuses a buffer or a slot loses its message's tag
 
-Open. Found by a model tester of [the fix for batches](batched-work-credited-to-last-message.md), which brought it.
+Partly fixed. Found by a model tester of [the fix for batches](batched-work-credited-to-last-message.md), which brought it.
 
-**Cause.** An encoder's buffer counts as emptied only by a `Reset` before its use, and not by a later one, `Truncate(0)` or `io.Copy`. Passing `&list[i]` to a function counts as reading the list.
+**Cause.** An encoder's buffer counted as emptied only by a `Reset` before its use. Passing `&list[i]` to a function counts as reading the list.
 
-**Why it stays.** Undoing that fix would bring back wrong senders, which are worse. No other fix has been tried.
+**Fix.** `Truncate(0)` counts as `Reset` does. What a JSON encoder writes is not kept if its block goes on to empty the buffer, with no way out between the two.
 
-**Test.** `TestABufferThatIsResetAfterUseKeepsItsTurnsMessage` in internal/weave/keep is expected to fail.
+**Open.** `io.Copy` leaves data in the buffer if it fails, and other writers may hold some back. A function that is lent a slot may copy it and pass it on unseen. Trusting any of those could name a wrong sender, which is worse.
+
+**Tests.** `TestABufferThatIsResetAfterUseKeepsItsTurnsMessage` in internal/weave/keep. `TestADrainedBufferOrALentSlotKeepsItsTurnsMessage` is expected to fail.

@@ -49,6 +49,8 @@ type lullPrivate struct {
 	sendsFor *LullInbound
 	// sender is an address in the code of that function.
 	sender uintptr
+	// flush is for the messages of a batch.
+	flush lullFlush
 	// laterAnswers is for fasthttp.
 	laterAnswers lullLaterAnswers
 	// complaint is from a goroutine that runs the handler in its place.

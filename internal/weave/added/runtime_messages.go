@@ -66,6 +66,7 @@ func (m LullMessages) note(ctx LullContext, anyRequest bool) (call LullCall) {
 		return call
 	}
 	in, proven := lullClaim(gp, lullNamedFor(gp, ctx))
+	proven = proven && !lullPrivateOf(gp).flush.doubts(in)
 	call = LullCall{Serving: in, LullCallTraits: LullCallTraits{Step: lullStepOf(gp, in, proven), Proven: proven}}
 	if !anyRequest && !call.IsFollowed() {
 		return LullCall{}
@@ -303,15 +304,16 @@ func lullTake(m *LullMessage) {
 	hadMessage := before != nil && before.ID&LullTaken != 0
 	switch {
 	case (r.Handler || gp.lull.Acting) && !hadMessage: // a server's handler stays with its own request
-	case m == &lullUnmarked:
-		if hadMessage {
-			lullTurnTo(gp, nil)
-			r.Handler = false
-		}
 	case hadMessage && r.Handler && m.isAlike(before):
-	default:
+	case m == &lullUnmarked && hadMessage:
+		lullTurnTo(gp, nil)
+		r.Handler = false
+	case m == &lullUnmarked && lullIsServed(before):
+	default: // an unmarked message comes here if the request that started gp has ended, whose context must not pass for the message's
 		taken := new(LullTracedInbound)
-		*taken = LullTracedInbound(*m)
+		if *taken = LullTracedInbound(*m); m == &lullUnmarked {
+			taken.Request.ID = LullViaQueue.Flags()
+		}
 		taken.Request.ID |= LullTaken
 		r.Turn++
 		lullHandle(gp, &taken.Request)
@@ -351,7 +353,11 @@ func lullMessageIn(message any) *LullMessage {
 // lullDrop ends the work on any message.
 //
 //go:linkname lullDrop
-func lullDrop() { lullUnmarked.Take() }
+func lullDrop() {
+	if in := getg().lull.Serving; in != nil && in.ID&LullTaken != 0 {
+		lullTake(&lullUnmarked)
+	}
+}
 
 //go:linkname lullResume
 func lullResume(before *LullInbound) {

@@ -6,6 +6,7 @@ package keep
 import (
 	"fmt"
 	"go/ast"
+	"go/token"
 	"go/types"
 	"regexp"
 	"slices"
@@ -42,7 +43,7 @@ func (m *messageEditor) answerer(head ast.Node, body *ast.BlockStmt) {
 	isNeeded, hasDeferred := false, false
 	eachStatement(body, func(stmt ast.Stmt) {
 		if deferred, ok := stmt.(*ast.DeferStmt); ok {
-			hasDeferred = hasDeferred || m.countAnswers(deferred, true) > 0 && !recovers(deferred)
+			hasDeferred = hasDeferred || m.countAnswers(deferred, true) > m.countOnPanic(deferred)
 		} else if later, answers := isFollowed[stmt]; answers {
 			later = later || hasDeferred
 			edits, isNeeded = append(edits, Edit{At: stmt.Pos(), Text: fmt.Sprintf("lullMayAnswerLater(%t); ", later)}), isNeeded || later
@@ -68,7 +69,16 @@ func (m *messageEditor) hidesAnswers(body *ast.BlockStmt) (hides bool) {
 			for _, argument := range node.Args {
 				isSeen[argument] = m.isServersResponse(argument)
 			}
-			hides = hides || leadsToStatus(m.TypeOf(node)) && m.mayAnswer(node)
+			hides = hides || leadsToStatus(m.TypeOf(node)) && m.mayAnswer(node) || m.disguisesRequest(node)
+		case *ast.CompositeLit:
+			hides = hides || slices.ContainsFunc(node.Elts, m.isRequest)
+		case *ast.AssignStmt:
+			for i, place := range node.Lhs {
+				isKept := m.isRequest(node.Rhs[min(i, len(node.Rhs)-1)]) && (!is[*ast.Ident](place) || isDisguise(m.TypeOf(place)))
+				hides = hides || isKept || m.isServersResponse(&ast.UnaryExpr{X: place})
+			}
+		case *ast.BranchStmt: // findAnswers follows neither
+			hides = hides || (node.Tok == token.GOTO || node.Tok == token.FALLTHROUGH) && m.countAnswers(body, true) > 0
 		case *ast.FuncLit:
 			isHandler := slices.ContainsFunc(node.Type.Params.List, func(f *ast.Field) bool { return hasRequestCtx(m.TypeOf(f.Type)) })
 			hides = hides || !isSeen[node] && !isHandler && m.countAnswers(node, true) > 0
@@ -81,6 +91,36 @@ func (m *messageEditor) hidesAnswers(body *ast.BlockStmt) (hides bool) {
 		return !hides
 	})
 	return hides
+}
+
+func (m *messageEditor) isRequest(e ast.Expr) bool {
+	if entry, ok := e.(*ast.KeyValueExpr); ok {
+		return m.isRequest(entry.Key) || m.isRequest(entry.Value)
+	}
+	return hasRequestCtx(m.TypeOf(e))
+}
+
+// disguisesRequest reports whether a call takes a request as a type that no later call would be known by.
+func (m *messageEditor) disguisesRequest(call *ast.CallExpr) bool {
+	for i, argument := range call.Args {
+		if !m.isRequest(argument) || !isKnown(m.TypeOf(call.Fun)) {
+			continue
+		}
+		signature, ok := m.TypeOf(call.Fun).Underlying().(*types.Signature)
+		if !ok || m.Types[call.Fun].IsBuiltin() || isDisguise(parameterOf(signature, i)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isDisguise is true of an interface, but for those that most handlers use and none sets a status by.
+func isDisguise(typ types.Type) bool {
+	if !isKnown(typ) || isNamed(typ, "context", "Context") || isNamed(typ, "io", "Writer") {
+		return false
+	}
+	methods, ok := typ.Underlying().(*types.Interface)
+	return ok && !methods.Empty() && !types.Identical(typ, types.Universe.Lookup("error").Type())
 }
 
 // mayAnswerByInterface reports whether a function has both a request or its response, and an interface that could set its status.
@@ -117,25 +157,28 @@ func setsStatusAs(holder types.Type, methods *types.Interface) bool {
 	return false
 }
 
-// leadsToStatus reports whether a call's result, or one of its results, is a function or has a part of a response.
+// leadsToStatus reports whether a call's result, or one of its results, is a function or an interface, or has a request or a part of a response.
 func leadsToStatus(typ types.Type) bool {
 	if results, ok := typ.(*types.Tuple); ok {
 		return slices.ContainsFunc(slices.Collect(results.Variables()), func(v *types.Var) bool { return leadsToStatus(v.Type()) })
 	}
-	return isKnown(typ) && is[*types.Signature](typ.Underlying()) || pointsToResponse(typ, map[types.Type]bool{})
+	return isKnown(typ) && is[*types.Signature](typ.Underlying()) || isDisguise(typ) || pointsToResponse(typ, map[types.Type]bool{})
 }
 
-// pointsToResponse follows pointers and fields, but not into a request, whose uses mayAnswer sees.
+// pointsToResponse follows pointers, fields and elements.
 func pointsToResponse(typ types.Type, isSeen map[types.Type]bool) bool {
-	if !isKnown(typ) || isSeen[typ] || isNamed(typ, fasthttp, "RequestCtx") {
+	if !isKnown(typ) || isSeen[typ] {
 		return false
 	}
 	isSeen[typ] = true
 	switch typ := typ.Underlying().(type) {
 	case *types.Pointer:
-		return isNamed(typ.Elem(), fasthttp, "Response") || isNamed(typ.Elem(), fasthttp, "ResponseHeader") || pointsToResponse(typ.Elem(), isSeen)
+		isPart := func(name string) bool { return isNamed(typ.Elem(), fasthttp, name) }
+		return isPart("RequestCtx") || isPart("Response") || isPart("ResponseHeader") || pointsToResponse(typ.Elem(), isSeen)
 	case *types.Struct:
 		return slices.ContainsFunc(slices.Collect(typ.Fields()), func(v *types.Var) bool { return pointsToResponse(v.Type(), isSeen) })
+	case interface{ Elem() types.Type }:
+		return pointsToResponse(typ.Elem(), isSeen)
 	}
 	return false
 }
@@ -221,9 +264,21 @@ func hasRequestCtx(typ types.Type) bool {
 	return isNamed(typ, fasthttp, "RequestCtx")
 }
 
-func recovers(deferred *ast.DeferStmt) bool {
-	return slices.ContainsFunc(slices.Collect(ast.Preorder(deferred)), func(node ast.Node) bool {
-		name, ok := node.(*ast.Ident)
-		return ok && name.Name == "recover"
+// countOnPanic counts the answers that a deferred call gives only if it has recovered.
+func (m *messageEditor) countOnPanic(deferred *ast.DeferStmt) (count int) {
+	ast.Inspect(deferred, func(node ast.Node) bool {
+		test, ok := node.(*ast.IfStmt)
+		if !ok {
+			return true
+		}
+		value := strings.TrimSuffix(types.ExprString(test.Cond), " != nil")
+		if declared, ok := test.Init.(*ast.AssignStmt); ok && types.ExprString(declared.Lhs[0]) == value {
+			value = types.ExprString(declared.Rhs[0])
+		}
+		if value == "recover()" {
+			count += m.countAnswers(test.Body, true)
+		}
+		return false
 	})
+	return count
 }

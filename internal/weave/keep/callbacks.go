@@ -5,6 +5,7 @@ package keep
 import (
 	"go/ast"
 	"go/types"
+	"maps"
 	"slices"
 
 	"golang.org/x/tools/go/types/typeutil"
@@ -20,6 +21,7 @@ type callback struct {
 // callbacks has what tells which code a call of a value may run.
 type callbacks struct {
 	all       map[cell]*callback
+	order     []cell            // of all, so that each build makes the same edits
 	held      graph             // where function values go
 	arguments map[cell][][]cell // the sources of each argument with which a cell's value is called
 	iterated  graph             // from a function value to the loops over it
@@ -97,9 +99,10 @@ func (r flowReader) noteCallOfValue(call *ast.CallExpr) {
 
 // passToCallbacks adds the flows from the arguments of calls of values.
 func (f *flows) passToCallbacks() {
-	for c, iterator := range f.all {
+	f.order = slices.Sorted(maps.Keys(f.all))
+	for _, c := range f.order {
 		for holder := range spread(map[cell]bool{c: true}, f.held) {
-			f.held.add(f.iterated[holder], iterator.parameters[0])
+			f.held.add(f.iterated[holder], f.all[c].parameters[0])
 		}
 	}
 	for c, called := range f.all {
@@ -114,8 +117,11 @@ func (f *flows) passToCallbacks() {
 
 // takeCallbackTurn removes and returns a callback that is given messages' data and outlasts a turn, or nil.
 func (f *flows) takeCallbackTurn(data map[cell]bool) ast.Node {
-	for c, called := range f.all {
-		lasts, getsData := false, false
+	for _, c := range f.order {
+		called, lasts, getsData := f.all[c], false, false
+		if called == nil {
+			continue
+		}
 		for holder := range called.holders {
 			lasts = lasts || f.outer[holder] || f.outerFields[holder]
 			getsData = getsData || hasAny(data, slices.Concat(f.arguments[holder]...))

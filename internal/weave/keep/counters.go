@@ -14,6 +14,7 @@ import (
 type counters struct {
 	counts   map[string][]write
 	isListed map[string]bool // some code may take the keys out
+	isGiven  map[cell]bool   // fields that another package may read
 }
 
 func mapOf(typ types.Type) *types.Map {
@@ -29,9 +30,9 @@ func kindOf(m *types.Map) string {
 	return m.Key().Underlying().String() + " " + m.Elem().Underlying().String()
 }
 
-// count notes a statement such as counts[key]++.
-func (r flowReader) count(stmt *ast.IncDecStmt) {
-	entry, ok := stmt.X.(*ast.IndexExpr)
+// count notes a place that is added to, as in counts[key]++ or totals[key] += n.
+func (r flowReader) count(place ast.Expr) {
+	entry, ok := place.(*ast.IndexExpr)
 	if !ok {
 		return
 	}
@@ -71,12 +72,26 @@ func (r flowReader) noteListing(e ast.Expr, parent ast.Node) {
 	}
 }
 
+// listWithin notes the fields of the structs that a call gives to another package.
+func (r flowReader) listWithin(call *ast.CallExpr) {
+	for _, whole := range wholesGiven(r.Info, call, r.path) {
+		eachField(r.TypeOf(whole), "", func(field *types.Var, _ string) bool {
+			r.isGiven[field.Pos()] = true
+			return true
+		})
+	}
+}
+
 func (f *flows) isOwn(v types.Object) bool {
 	return v != nil && v.Pkg() != nil && v.Pkg().Path() == f.path
 }
 
 func (f *flows) writeListedCounts() {
-	for typ := range f.isListed {
-		f.writes = append(f.writes, f.counts[typ]...)
+	for typ, writes := range f.counts {
+		for _, w := range writes {
+			if f.isListed[typ] || f.isGiven[w.place] {
+				f.writes = append(f.writes, w)
+			}
+		}
 	}
 }

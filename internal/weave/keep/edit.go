@@ -15,6 +15,7 @@ type editor struct {
 	Package
 	*costs
 	stores         stores
+	batches        map[cell]bool
 	edits          []Edit
 	added          int // variables
 	isGenerated    bool

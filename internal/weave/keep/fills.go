@@ -27,6 +27,12 @@ func fillsOf(info *types.Info, call *ast.CallExpr, ownPath string) (fills []fill
 	if !isFunction || callee.Pkg() == nil || callee.Pkg().Path() == ownPath || callee.Signature().Params().Len() == 0 {
 		return nil
 	}
+	if method, ok := call.Fun.(*ast.SelectorExpr); ok && callee.Name() == "Add" && mapOf(info.TypeOf(method.X)) != nil { // as of url.Values
+		return []fill{{method.X, method.X, false, true}}
+	}
+	if name := callee.FullName(); (name == "maps.Copy" || name == "maps.Insert") && len(call.Args) > 0 {
+		return []fill{{call.Args[0], call.Args[0], false, true}}
+	}
 	parameters := callee.Signature().Params()
 	for i, argument := range call.Args {
 		f := fill{argument, argument, replacingCall.MatchString(callee.Name()), i == 0 && addingCall.MatchString(callee.FullName())}

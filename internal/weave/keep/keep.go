@@ -44,7 +44,10 @@ type Edit struct {
 //
 // The runtime has the count of collections as a number that no object has for an address. It is
 // a pointer here since the DWARF gives the slot of a variable only if that has one in it.
+//
+// It imports the runtime since the build expects that of an edited package, whose other files may not.
 const Support = `
+import _ "runtime"
 import lullUnsafe "unsafe"
 
 //go:linkname lullCycles runtime.lullCycles
@@ -61,10 +64,11 @@ func Edits(p Package) (edits map[*ast.File][]Edit, err error) {
 	eachShard(shards, func(s *shard) { s.check(p, from) })
 	var mu sync.Mutex // guards edits
 	edits, functions, stores := map[*ast.File][]Edit{}, indexFunctions(shards), findStores(p.Path, shards)
+	batches := findBatches(shards)
 	eachShard(shards, func(s *shard) {
 		costs := &costs{s.Info, functions, map[*ast.FuncDecl]int{}, map[*ast.FuncDecl]bool{}}
 		for _, file := range s.files {
-			made := editFile(p, costs, stores, file)
+			made := editFile(p, costs, stores, batches, file)
 			mu.Lock()
 			edits[file] = made
 			mu.Unlock()
@@ -76,8 +80,8 @@ func Edits(p Package) (edits map[*ast.File][]Edit, err error) {
 	return edits, err
 }
 
-func editFile(p Package, costs *costs, stores stores, file *ast.File) []Edit {
-	e := &editor{Package: p, costs: costs, stores: stores, isGenerated: ast.IsGenerated(file), barsDirectives: p.BarsLineDirectives[file]}
+func editFile(p Package, costs *costs, stores stores, batches map[cell]bool, file *ast.File) []Edit {
+	e := &editor{Package: p, costs: costs, stores: stores, batches: batches, isGenerated: ast.IsGenerated(file), barsDirectives: p.BarsLineDirectives[file]}
 	for _, decl := range file.Decls {
 		if fn, ok := decl.(*ast.FuncDecl); !ok || fn.Body != nil && !hasPragma(fn) {
 			e.declaration(survey(decl, costs.Info, p.SharesLoopVariables[file]), file.Name.Name == "main")

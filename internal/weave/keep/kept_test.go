@@ -18,7 +18,7 @@ var standard = importer.Default()
 // editsOfTurn returns the text that is added to a package whose consumer has this turn.
 func editsOfTurn(t *testing.T, turn string) string {
 	const start = `package p
-import ("bufio"; "bytes"; "container/heap"; "encoding/json"; "fmt"; "net/http"; "os"; "sync"; "text/template")
+import ("bufio"; "bytes"; "container/heap"; "encoding/json"; "fmt"; "io"; "maps"; "net/http"; "net/url"; "os"; "sync"; "text/template")
 type Msg struct{ Data []byte }
 func (*Msg) LullMessage() {}
 type order struct{ user string }
@@ -47,6 +47,10 @@ func once(s string) func(func(string) bool) { return func(yield func(string) boo
 type tally map[string]int8
 func (t tally) over(key string) bool { return t[key] > 5 }
 func isOver(t map[string]int8, key string) bool { return t[key] > 5 }
+func swap(o order) (old order) { old, previous = previous, o; return }
+func takeInto(out *order) { *out = previous }
+func decodeInto(out *order, data []byte) { *out = order{string(data)} }
+type summary struct{ last order; sums map[string]uint16 }
 func work(string)
 func notify(any, string) {}
 func request() (*Msg, error)
@@ -54,7 +58,8 @@ var (
 	waiting queue; ranks ranked; text bytes.Buffer; previous order; batch [2]order; later func(); seen sync.Map; names map[string]string
 	counts map[string]int; tries tally; shop site; orders ledger; report page; layout *template.Template
 	box envelope; backlog chan order; encoder = json.NewEncoder(&text); buffered = bufio.NewWriter(bufio.NewWriter(&text))
-	_, _ = fmt.Sprint, os.Stderr
+	day summary; query url.Values
+	_, _, _, _ = fmt.Sprint, io.Copy, os.Stderr, maps.Copy[tally, tally]
 )
 func consume(messages chan *Msg) {
 for m := range messages {
@@ -77,21 +82,44 @@ json.Unmarshal(m.Data, &o)
 
 func TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept(t *testing.T) {
 	for turn, ends := range map[string]bool{
-		"heap.Push(&ranks, o)\nwork(heap.Pop(&ranks).(order).user)":                       true,
-		"work(waiting.take().user)\nwaiting.put(o)":                                       true,
-		"work(text.String())\nfmt.Fprint(&text, o.user)":                                  true,
-		"work(text.String())\njson.NewEncoder(&text).Encode(o)":                           true,
-		"work(previous.user)\njson.Unmarshal(m.Data, &previous)":                          true,
-		"json.Unmarshal(m.Data, &batch[1])\nwork(batch[0].user)":                          true,
-		"notify(&previous, o.user)\nwork(o.user)":                                         false,
-		"work(report.text)\nlayout.Execute(&report, o)":                                   true,
-		"counts[o.user]++\nfor user := range counts { work(user) }":                       true,
-		"counts[o.user]++\nwork(fmt.Sprint(counts[o.user], len(counts)))":                 false,
-		"tries[o.user]++\nif !tries.over(o.user) { work(o.user) }":                        false,
-		"tries[o.user]++\nif !isOver(tries, o.user) { work(o.user) }":                     false,
-		"tries[o.user]++\nwork(fmt.Sprint(tries))":                                        true,
-		"tries[o.user]++\nnotify(tries, o.user)":                                          true,
-		"tries[o.user]++\nfunc(t tally) { for k := range t { work(k) } }(tries)":          true,
+		"heap.Push(&ranks, o)\nwork(heap.Pop(&ranks).(order).user)":                    true,
+		"work(waiting.take().user)\nwaiting.put(o)":                                    true,
+		"work(text.String())\nfmt.Fprint(&text, o.user)":                               true,
+		"work(text.String())\njson.NewEncoder(&text).Encode(o)":                        true,
+		"work(previous.user)\njson.Unmarshal(m.Data, &previous)":                       true,
+		"json.Unmarshal(m.Data, &batch[1])\nwork(batch[0].user)":                       true,
+		"notify(&previous, o.user)\nwork(o.user)":                                      false,
+		"work(report.text)\nlayout.Execute(&report, o)":                                true,
+		"counts[o.user]++\nfor user := range counts { work(user) }":                    true,
+		"counts[o.user]++\nwork(fmt.Sprint(counts[o.user], len(counts)))":              false,
+		"tries[o.user]++\nif !tries.over(o.user) { work(o.user) }":                     false,
+		"tries[o.user]++\nif !isOver(tries, o.user) { work(o.user) }":                  false,
+		"tries[o.user]++\nwork(fmt.Sprint(tries))":                                     true,
+		"tries[o.user]++\nnotify(tries, o.user)":                                       true,
+		"tries[o.user]++\nfunc(t tally) { for k := range t { work(k) } }(tries)":       true,
+		"work(previous.user)\nprevious = order{user: string(m.Data)}":                  true,
+		"work(previous.user)\nprevious = order{user: \"none\"}":                        false,
+		"work(previous.user)\nvar x order\nx.user = o.user\nprevious = x":              true,
+		"work(previous.user)\nvar x order\nx.user = \"none\"\nprevious = x":            false,
+		"work(report.text)\nx := new(page)\nx.Write(m.Data)\nreport = *x":              true,
+		"work(shop.name)\nvar b bytes.Buffer\nb.Write(m.Data)\nshop.name = b.String()": true,
+		"work(swap(o).user)": true,
+		"var old order\ntakeInto(&old)\nwork(old.user)\nprevious = o":                     true,
+		"var own order\ndecodeInto(&own, m.Data)\nwork(own.user)\nprevious = o":           false,
+		"counts[o.user] += 2\nfor user := range counts { work(user) }":                    true,
+		"counts[o.user] += 2\nwork(fmt.Sprint(counts[o.user]))":                           false,
+		"maps.Copy(tries, tally{o.user: 1})\nfor user := range tries { work(user) }":      true,
+		"maps.Copy(tries, tally{o.user: 1})\nwork(o.user)":                                false,
+		"query.Add(\"user\", o.user)\nwork(query.Encode())":                               true,
+		"query.Add(\"user\", o.user)\nwork(o.user)":                                       false,
+		"work(fmt.Sprint(&day))\nday.last = o":                                            true,
+		"work(fmt.Sprint(day))\nday.last.user = string(m.Data)":                           true,
+		"day.sums[o.user]++\nwork(fmt.Sprint(day))":                                       true,
+		"day.last = o\nwork(fmt.Sprint(day))":                                             false,
+		"day.last.user = string(m.Data)\nwork(fmt.Sprint(day))":                           false,
+		"work(fmt.Sprint(summary{o, nil}))\nday.last = o":                                 false,
+		"text.Truncate(0)\nencoder.Encode(o)\nwork(text.String())":                        false,
+		"text.Truncate(1)\nencoder.Encode(o)\nwork(text.String())":                        true,
 		"later()\nlater = func() { work(o.user) }":                                        true,
 		"if name, ok := names[o.user]; ok { work(name) }\nnames[o.user] = o.user":         true,
 		"if old, ok := seen.LoadOrStore(0, o); ok { work(old.(order).user) }":             true,
@@ -125,11 +153,31 @@ func TestATurnThatKeepsNoOthersDataStaysWithItsMessage(t *testing.T) {
 }
 
 func TestABufferThatIsResetAfterUseKeepsItsTurnsMessage(t *testing.T) {
-	var lost error
-	if added := editsOfTurn(t, "encoder.Encode(o)\nwork(text.String())\ntext.Reset()"); strings.Contains(added, "lullDrop()") {
-		lost = fmt.Errorf("it added %s", added)
+	for turn, ends := range map[string]bool{
+		"encoder.Encode(o)\nwork(text.String())\ntext.Reset()":                                            false,
+		"if err := encoder.Encode(o); err != nil { continue }\nwork(text.String())\ntext.Reset()":         false,
+		"if err := encoder.Encode(o); err == nil { continue }\nwork(text.String())\ntext.Reset()":         true,
+		"encoder.Encode(o)\nif text.Len() < 99 { continue }\nwork(text.String())\ntext.Reset()":           true,
+		"encoder.Encode(o)\nif text.Len() > 99 { work(text.String()); text.Reset() }":                     true,
+		"encoder.Encode(o)\nwork(text.String())\ntext.Reset()\nencoder.Encode(o)":                         true,
+		"defer encoder.Encode(o)\nwork(text.String())\ntext.Reset()":                                      true,
+		"json.NewEncoder(buffered).Encode(o)\nfmt.Fprint(buffered, o)\nwork(text.String())\ntext.Reset()": true,
+		"encoder = json.NewEncoder(buffered)\nencoder.Encode(o)\nwork(text.String())\ntext.Reset()":       true,
+	} {
+		if added := editsOfTurn(t, turn); strings.Contains(added, "lullDrop()") != ends {
+			t.Errorf("%q: want ends=%v, got %s", turn, ends, added)
+		}
 	}
-	knownbug.Expect(t, "reused-buffer-loses-tag", lost)
+}
+
+func TestADrainedBufferOrALentSlotKeepsItsTurnsMessage(t *testing.T) {
+	for _, turn := range []string{"encoder.Encode(o)\nio.Copy(os.Stderr, &text)", "batch[1].user = string(m.Data)\nfunc(*order) {}(&batch[1])"} {
+		var lost error
+		if strings.Contains(editsOfTurn(t, turn), "lullDrop()") {
+			lost = fmt.Errorf("%q ends the work on its message", turn)
+		}
+		knownbug.Expect(t, "reused-buffer-loses-tag", lost)
+	}
 }
 
 func TestATurnThatWorksOnOthersDataLeavesItsMessage(t *testing.T) {

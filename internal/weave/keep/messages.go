@@ -35,7 +35,7 @@ func lullDoubtAny(message interface{})
 
 //go:linkname lullDrop runtime.lullDrop
 func lullDrop()
-` + senderSupport + answerSupport
+` + senderSupport + answerSupport + batchSupport
 
 // A messageEditor edits one file. Where edits of both kinds share a place, the early ones go first and the late ones last.
 type messageEditor struct {
@@ -72,18 +72,14 @@ func (e *editor) withMessages(file *ast.File, others []Edit) []Edit {
 func (m *messageEditor) function(head ast.Node, signature *ast.FuncType, body *ast.BlockStmt) {
 	m.sender(head, signature, body)
 	m.answerer(head, body)
-	var arguments []ast.Expr
-	for _, field := range signature.Params.List {
-		for _, name := range field.Names {
-			arguments = append(arguments, name)
-		}
-	}
+	flushes := m.flusher(head, signature, body)
+	arguments := namesIn(signature.Params)
 	scopes, take := m.scopes, m.takeOf(arguments...)
 	at := len(m.early)
 	m.noteTaken(take, arguments...)
 	m.loopsIn(body, false)
 	doubts, recalls := m.doubt(body), m.recall(body, nil)
-	if isFetcher, mayTurn := m.stores.fetchers[body]; doubts || recalls || take != "" || m.scopes > scopes || mayTurn && !isFetcher {
+	if isFetcher, mayTurn := m.stores.fetchers[body]; doubts || recalls || flushes || take != "" || m.scopes > scopes || mayTurn && !isFetcher {
 		leave := "lullResume"
 		if isFetcher {
 			leave = "lullLeaveFetcher"

@@ -79,15 +79,13 @@ func (m *messageEditor) overwritten(stmt ast.Stmt, fresh []spot) (spots []spot) 
 	switch stmt := stmt.(type) {
 	case *ast.AssignStmt:
 		for _, place := range stmt.Lhs {
-			if stmt.Tok == token.ASSIGN && !is[*ast.IndexExpr](place) && !m.extends(stmt) && !m.readsStore(stmt, fresh) {
+			if stmt.Tok == token.ASSIGN && !is[*ast.IndexExpr](place) && !extends(m.Info, stmt) && !m.readsStore(stmt, fresh) {
 				spots = append(spots, m.spotOf(place))
 			}
 		}
 	case *ast.ExprStmt:
-		if call, ok := stmt.X.(*ast.CallExpr); ok {
-			if method, ok := call.Fun.(*ast.SelectorExpr); ok && method.Sel.Name == "Reset" {
-				spots = append(spots, m.spotOf(method.X))
-			}
+		if buffer := emptiedBy(stmt); buffer != nil {
+			spots = append(spots, m.spotOf(buffer))
 		}
 	}
 	return spots
@@ -131,9 +129,9 @@ func (m *messageEditor) keysTested(stmt *ast.AssignStmt) []ast.Expr {
 }
 
 // extends reports whether a statement is x = append(x, ...).
-func (m *messageEditor) extends(stmt *ast.AssignStmt) bool {
+func extends(info *types.Info, stmt *ast.AssignStmt) bool {
 	slice := appendedTo(stmt)
-	return slice != nil && len(stmt.Rhs[0].(*ast.CallExpr).Args) > 0 && cellOf(m.Info, stmt.Rhs[0].(*ast.CallExpr).Args[0]) == cellOf(m.Info, slice)
+	return slice != nil && len(stmt.Rhs[0].(*ast.CallExpr).Args) > 0 && cellOf(info, stmt.Rhs[0].(*ast.CallExpr).Args[0]) == cellOf(info, slice)
 }
 
 // readsStore reports whether a statement, outside its blocks, may use what an earlier message left.
@@ -160,7 +158,7 @@ func (m *messageEditor) readsStore(stmt ast.Stmt, fresh []spot) (reads bool) {
 				eachNode(keys, visit)
 				return false
 			}
-			if m.extends(node) {
+			if extends(m.Info, node) {
 				eachNode(node.Rhs[0].(*ast.CallExpr).Args[1:], visit)
 				return false
 			}
@@ -182,6 +180,9 @@ func (m *messageEditor) readsStore(stmt ast.Stmt, fresh []spot) (reads bool) {
 		case *ast.CallExpr:
 			for _, f := range fillsOf(m.Info, node, m.Path) {
 				onlyWritten[f.argument] = f.replaces || f.adds
+			}
+			for _, whole := range wholesGiven(m.Info, node, m.Path) {
+				reads = reads || !onlyWritten[whole] && m.hasStoreWithin(whole, fresh)
 			}
 			if method, ok := node.Fun.(*ast.SelectorExpr); ok && isContainer(m.TypeOf(method.X), m.Path) && !m.takesOut(node, stmt) {
 				eachNode(node.Args, visit)

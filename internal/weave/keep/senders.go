@@ -41,14 +41,7 @@ func maySend(method *types.Func) bool {
 
 // sender edits a function that has one context among its arguments.
 func (m *messageEditor) sender(head ast.Node, signature *ast.FuncType, body *ast.BlockStmt) {
-	var contexts []string
-	for _, field := range signature.Params.List {
-		for _, name := range field.Names {
-			if name.Name != "_" && isContext(m.Defs[name]) {
-				contexts = append(contexts, name.Name)
-			}
-		}
-	}
+	contexts := m.contextsOf(signature)
 	if len(contexts) != 1 || m.mayServeOthers(body, contexts[0]) {
 		return
 	}
@@ -64,6 +57,17 @@ func (m *messageEditor) sender(head ast.Node, signature *ast.FuncType, body *ast
 	if len(m.late) > edits {
 		m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, "defer lullLeaveSender(lullEnterSender()); ")})
 	}
+}
+
+func (m *messageEditor) contextsOf(signature *ast.FuncType) (contexts []string) {
+	for _, field := range signature.Params.List {
+		for _, name := range field.Names {
+			if name.Name != "_" && isContext(m.Defs[name]) {
+				contexts = append(contexts, name.Name)
+			}
+		}
+	}
+	return contexts
 }
 
 func isContext(v types.Object) bool {

@@ -59,6 +59,7 @@ type write struct {
 	from        []cell
 	place, root cell
 	list        cell // the place is a field of one of its elements
+	emptied     cell // a buffer that the same turn is sure to empty
 	isWhole     bool // the place is the root itself
 }
 
@@ -72,6 +73,7 @@ type flows struct {
 	methods                    map[string][]*types.Func // the package's own, by name
 	outerFields                map[cell]bool            // those that a turn reaches from an outer or a given variable
 	elements                   graph                    // from a pointer to the lists whose element it points to
+	filled                     graph                    // from a parameter to the variables whose addresses it is given
 	callbacks
 	counters
 	writers
@@ -99,10 +101,10 @@ func findStores(path string, shards []*shard) stores {
 		return stores{}
 	}
 	f := &flows{
-		path: path, assigned: graph{}, passed: graph{}, returned: graph{}, aliases: graph{}, aliased: graph{}, elements: graph{},
+		path: path, assigned: graph{}, passed: graph{}, returned: graph{}, aliases: graph{}, aliased: graph{}, elements: graph{}, filled: graph{},
 		outer: map[cell]bool{}, given: map[cell]bool{}, outerFields: map[cell]bool{}, methods: methodsOf(shards),
-		callbacks: callbacks{map[cell]*callback{}, graph{}, map[cell][][]cell{}, graph{}},
-		counters:  counters{map[string][]write{}, map[string]bool{}},
+		callbacks: callbacks{map[cell]*callback{}, nil, graph{}, map[cell][][]cell{}, graph{}},
+		counters:  counters{map[string][]write{}, map[string]bool{}, map[cell]bool{}},
 		writers:   writers{wraps: graph{}, buffers: map[cell]cell{}},
 	}
 	for _, s := range shards {
@@ -122,8 +124,9 @@ func findStores(path string, shards []*shard) stores {
 	fetchers, lists := f.findFetchers(shards, data), map[cell]bool{}
 	maps.Copy(f.given, f.outer)
 	lasting, places := spread(f.given, f.aliases), map[cell]bool{}
+	carriers := f.withFilled(data, lasting)
 	for _, w := range f.writes {
-		if (f.outer[w.root] || lasting[w.root] && !w.isWhole) && hasAny(data, w.from) {
+		if (f.outer[w.root] || lasting[w.root] && !w.isWhole) && hasAny(carriers, w.from) {
 			for name := range spread(map[cell]bool{w.root: true}, f.aliased) {
 				for _, list := range append(slices.Clip(f.elements[name]), w.list) {
 					lists[list] = list != token.NoPos
@@ -137,11 +140,27 @@ func findStores(path string, shards []*shard) stores {
 	}
 	for c := range spread(maps.Clone(places), f.assigned, f.returned) {
 		delete(data, c)
-		for _, function := range f.returned[c] {
-			places[function] = true
+		for _, result := range slices.Concat(f.returned[c], f.filled[c]) {
+			places[result] = true
 		}
 	}
 	return stores{places, data, lasting, lists, fetchers}
+}
+
+// withFilled returns the cells with messages' data, and the values of a turn that are given some part by part, as in x.id = id.
+func (f *flows) withFilled(data, lasting map[cell]bool) map[cell]bool {
+	all := maps.Clone(data)
+	for size := 0; size < len(all); {
+		size = len(all)
+		filled := map[cell]bool{}
+		for _, w := range f.writes {
+			if w.root != token.NoPos && !lasting[w.root] && hasAny(all, w.from) {
+				filled[w.root] = true
+			}
+		}
+		maps.Copy(all, spread(spread(filled, f.aliased), f.assigned, f.passed))
+	}
+	return all
 }
 
 func methodsOf(shards []*shard) map[string][]*types.Func {
@@ -173,12 +192,14 @@ func (r flowReader) visit(node ast.Node, around []ast.Node) bool {
 		for i, place := range node.Lhs {
 			value := node.Rhs[min(i, len(node.Rhs)-1)]
 			isSum := isNumber(r.TypeOf(place)) && (node.Tok != token.ASSIGN || is[*ast.BinaryExpr](value))
-			if r.assign(place, value); node.Tok != token.DEFINE && !isSum { // a total is no one message's work
+			if r.assign(place, value); isSum { // a total is no one message's work, but its key may be
+				r.count(place)
+			} else if node.Tok != token.DEFINE {
 				r.write(place, value)
 			}
 		}
 	case *ast.IncDecStmt:
-		r.count(node)
+		r.count(node.X)
 	case *ast.ValueSpec:
 		for i := 0; i < len(node.Names) && node.Values != nil; i++ {
 			r.assign(node.Names[i], node.Values[min(i, len(node.Values)-1)])
@@ -190,14 +211,15 @@ func (r flowReader) visit(node ast.Node, around []ast.Node) bool {
 	case *ast.SendStmt:
 		r.writeInto(node.Chan, r.sources(node.Value))
 	case *ast.ReturnStmt:
-		for _, value := range node.Results {
+		for _, value := range resultsAt(node, around) {
 			r.returned.add(r.sources(value), functionAround(around))
 			r.held.add(r.functionsIn(value), resultsOf(functionAround(around)))
 		}
 	case *ast.CallExpr:
 		r.call(node)
 		r.noteCallOfValue(node)
-		r.pour(node)
+		r.pour(node, around)
+		r.listWithin(node)
 	case *ast.CompositeLit:
 		r.structure(node)
 	case *ast.FuncDecl:
@@ -284,6 +306,31 @@ func functionAround(around []ast.Node) cell {
 	return token.NoPos
 }
 
+// resultsAt returns the values of a return statement. Those of a bare one are its function's named results.
+func resultsAt(stmt *ast.ReturnStmt, around []ast.Node) []ast.Expr {
+	if stmt.Results != nil {
+		return stmt.Results
+	}
+	for _, node := range slices.Backward(around) {
+		switch function := node.(type) {
+		case *ast.FuncDecl:
+			return namesIn(function.Type.Results)
+		case *ast.FuncLit:
+			return namesIn(function.Type.Results)
+		}
+	}
+	return nil
+}
+
+func namesIn(fields *ast.FieldList) (names []ast.Expr) {
+	for i := 0; fields != nil && i < len(fields.List); i++ {
+		for _, name := range fields.List[i].Names {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func (r flowReader) assign(place, value ast.Expr) {
 	if place == nil {
 		return
@@ -361,6 +408,9 @@ func (r flowReader) call(call *ast.CallExpr) {
 			r.alias(parameter, argument)
 			r.held.add(r.functionsIn(argument), parameter.Pos())
 			r.passed.add(r.sources(argument), parameter.Pos())
+			if name, ok := withoutAddress(argument).(*ast.Ident); ok && name != argument { // it may be a result
+				r.filled.add([]cell{parameter.Pos()}, cellOf(r.Info, name))
+			}
 		}
 		if address, ok := argument.(*ast.UnaryExpr); ok && address.Op == token.AND { // the call may fill it, as a decoder does
 			r.assigned.add(r.operands(call), cellOf(r.Info, address.X))
@@ -422,6 +472,12 @@ func takesContext(named *types.Named) bool {
 
 // sources returns the cells from which a value may have data.
 func (r flowReader) sources(value ast.Expr) []cell {
+	if entry, ok := value.(*ast.KeyValueExpr); ok {
+		if !r.Types[entry.Key].IsValue() { // it names a field
+			return r.sources(entry.Value)
+		}
+		return r.operands(entry)
+	}
 	typ := r.TypeOf(value)
 	switch {
 	case !carriesData(typ) || isMeasure(value):

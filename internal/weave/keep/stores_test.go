@@ -3,6 +3,8 @@ package keep
 import (
 	"strings"
 	"testing"
+
+	"lull.example/lull/internal/base/must"
 )
 
 func TestOnlyReadingAStoreEndsTheWorkOnAMessage(t *testing.T) {
@@ -40,5 +42,31 @@ for m := range messages {
 		if err != nil || strings.Contains(added[0], "lullDrop()") != ends {
 			t.Errorf("%q: want ends=%v, got %v and %s", turn, ends, err, added[0])
 		}
+	}
+}
+
+// Whether the field h outlasts a turn depends on which of the two nested callbacks is looked at first.
+func TestCallbacksGetTheSameEditsInEveryBuild(t *testing.T) {
+	const source = `type Msg struct{ Data []byte }
+func (*Msg) LullMessage() {}
+func work(any)
+func subscribe(c chan *Msg, h func(string)) { for m := range c { h(string(m.Data)) } }
+type box struct{ h func(string) }
+func fill(b *box) { var kept []string; b.h = func(s string) { kept = append(kept, s); work(kept[0]) } }
+func consume(c chan *Msg) {
+	subscribe(c, func(s string) {
+		var b box
+		subscribe(c, func(string) { work(b) })
+		b.h(s)
+	})
+}`
+	variants := map[string]bool{}
+	for range 200 {
+		added, _, err := editsOf(source)
+		must.Succeed(t, err)
+		variants[added[0]] = true
+	}
+	if len(variants) != 1 {
+		t.Errorf("the edits differ: %v", variants)
 	}
 }

@@ -41,6 +41,8 @@ func useNATS(ctx context.Context, url string) {
 		show(way.name, receive())
 		check(<-sent)
 	}
+	showBatches(ctx, receive)
+	showStartedConsumers(receive)
 	showAllocations(ctx)
 	showQuestions(ctx)
 	showStoredNotice(ctx)

@@ -53,11 +53,14 @@ func showStoredNotice(ctx context.Context) {
 	asking := must(nats.Connect(conn.ConnectedUrl(), nats.Timeout(timeout)))
 	defer asking.Close()
 	check(asking.Publish(ignored, nil))
-	for next, isStored := uint64(1), false; !isStored; check(ctx.Err()) {
+	isStored := false
+	for next := uint64(1); !isStored && ctx.Err() == nil; {
 		if notice, err := js.GetMsg(stream, next); err == nil {
 			next, isStored = next+1, strings.Contains(string(notice.Data), `"subject":"$JS.API.STREAM.LIST"`)
 		}
 	}
+	fmt.Println("stores-no-notice", !isStored)
+	check(ctx.Err())
 	stored, delivered := must(js.Publish(last, nil)).Sequence, uint64(1)
 	for consumer := must(js.SubscribeSync("", nats.BindStream(stream), nats.AckNone())); must(consumer.NextMsg(timeout)).Subject != last; {
 		delivered++

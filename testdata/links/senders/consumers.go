@@ -1,0 +1,66 @@
+package main
+
+// Consumers that keep the context of the tagged request which started them, and get a message of nobody's once that has ended.
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+
+	"github.com/nats-io/nats.go"
+)
+
+const unowned = "unowned"
+
+func showStartedConsumers(receive func() any) {
+	run := func(start func(context.Context) *nats.Subscription) any {
+		started := make(chan *nats.Subscription, 1)
+		server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { started <- start(context.WithoutCancel(r.Context())) }))
+		callTagged(server.URL)
+		server.Close()
+		apart(func() { check(conn.Publish(unowned, nil)) })
+		m := receive()
+		check((<-started).Unsubscribe())
+		return m
+	}
+	inLoop := func(consume func(context.Context, chan *nats.Msg)) any {
+		return run(func(ctx context.Context) *nats.Subscription {
+			messages := make(chan *nats.Msg, 1)
+			go consume(ctx, messages)
+			return must(conn.ChanSubscribe(unowned, messages))
+		})
+	}
+	show("started-loop", inLoop(func(ctx context.Context, messages chan *nats.Msg) {
+		for m := range messages {
+			check(passOn(ctx, m.Data))
+		}
+	}))
+	show("started-helper", inLoop(func(ctx context.Context, messages chan *nats.Msg) {
+		for m := range messages {
+			func(m *nats.Msg) { check(passOn(ctx, m.Data)) }(m)
+		}
+	}))
+	show("started-callback", run(func(ctx context.Context) *nats.Subscription {
+		return must(conn.Subscribe(unowned, func(m *nats.Msg) { check(passOn(ctx, m.Data)) }))
+	}))
+	show("started-for-itself", inLoop(func(ctx context.Context, messages chan *nats.Msg) {
+		for m := range messages {
+			if len(m.Data) == 0 {
+				break
+			}
+		}
+		check(publish(ctx))
+	}))
+	fmt.Println("started-child-has-no-tag", !hasTag(inLoop(func(ctx context.Context, messages chan *nats.Msg) {
+		for m := range messages {
+			data := m.Data
+			go func() { check(passOn(ctx, data)) }()
+		}
+	})))
+}
+
+func passOn(ctx context.Context, data []byte) error {
+	_, err := conn.RequestWithContext(ctx, watched, data)
+	return err
+}
