@@ -2,7 +2,6 @@ package adopt
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -62,22 +61,33 @@ func TestAServiceIsDisarmedIfItOpensALibraryThatBlocksSignals(t *testing.T) {
 	})
 }
 
-func TestAServiceSurvivesALibraryThatBlocksSignalsAtOnce(t *testing.T) {
-	var err error
-	if status := openOnceArmed(t, quietLibrary, "call").output("status"); status != "0" {
-		err = fmt.Errorf("the service ended with status %s", status)
-	}
-	knownbug.Expect(t, "library-that-blocks-signals-dies", err)
-}
-
-func TestAServiceSurvivesGeneratedCodeThatBlocksSignals(t *testing.T) {
-	var err error
-	switch status := openOnceArmed(t, generatingLibrary, "call").output("status"); status {
+// trapKills reports whether the service dies of its breakpoint as it uses a library.
+func trapKills(t *testing.T, source string) error {
+	switch status := openOnceArmed(t, source, "call").output("status"); status {
 	case "0":
 	case "133":
-		err = errors.New("SIGTRAP killed the service")
+		return errors.New("SIGTRAP killed the service")
 	default:
 		t.Fatalf("the service ended with status %s", status)
 	}
-	knownbug.Expect(t, "own-syscall-blocks-trap", err)
+	return nil
+}
+
+// leavingBlocked makes a library return to Go with its signals blocked, where it would call Go.
+func leavingBlocked(source string) string { return strings.Replace(source, "work();", "return;", 1) }
+
+func TestAServiceSurvivesALibraryThatBlocksSignalsAtOnce(t *testing.T) {
+	rig.Check(t, trapKills(t, quietLibrary))
+}
+
+func TestAServiceSurvivesGeneratedCodeThatBlocksSignals(t *testing.T) {
+	rig.Check(t, trapKills(t, generatingLibrary))
+}
+
+func TestAServiceSurvivesALibraryThatLeavesSignalsBlocked(t *testing.T) {
+	knownbug.Expect(t, "library-that-blocks-signals-dies", trapKills(t, leavingBlocked(quietLibrary)))
+}
+
+func TestAServiceSurvivesGeneratedCodeThatLeavesSignalsBlocked(t *testing.T) {
+	knownbug.Expect(t, "own-syscall-blocks-trap", trapKills(t, leavingBlocked(generatingLibrary)))
 }

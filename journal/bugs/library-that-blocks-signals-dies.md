@@ -1,6 +1,6 @@
 # A breakpoint killed a service whose `dlopen`ed library blocks signals
 
-Open for a library that is used within a second of being opened.
+Open for a library that returns to Go with SIGTRAP blocked, or takes that signal over, within a second of being opened.
 
 Found by a model tester of the known bugs. The library made the call with its own instruction, and then called back into Go.
 
@@ -10,6 +10,13 @@ Found by a model tester of the known bugs. The library made the call with its ow
 
 **Cost.** Such members are refused, even if that code never calls Go. The agent reads each armed dynamic program's mappings once a second.
 
-**Left.** To close that second, the loader itself would have to wait for the agent. The trap stub serves only Go's code.
+**Second fix.** In that second, the library's call of Go was still fatal. Every such call passes `crosscall2`, so a guard there unblocks SIGTRAP, whichever code has blocked it.
+It does so only while something is armed in the process, and not if a seccomp filter forbids the call. A service gets this guard when it starts.
 
-**Tests.** `TestALibraryThatCameAfterTheGuardsIsNamedIfItBlocksSignals` and `TestAServiceIsDisarmedIfItOpensALibraryThatBlocksSignals`. `TestAServiceSurvivesALibraryThatBlocksSignalsAtOnce` is an expected failure.
+**Its cost.** While something is armed, a callback takes 250 ns in place of 64 (`BenchmarkAThousandCallbacks`). With nothing armed it took 61 to 71. A program that calls `runtime.Breakpoint` is always armed.
+
+**Left.** A return from C passes no guard, since one there would add a system call to every call of C. Nor does a library's own `rt_sigaction`. To close that second, the loader itself would have to wait for the agent.
+
+**Tests.** `TestALibraryThatCameAfterTheGuardsIsNamedIfItBlocksSignals` and `TestAServiceIsDisarmedIfItOpensALibraryThatBlocksSignals`.
+`TestAServiceSurvivesALibraryThatBlocksSignalsAtOnce`, `TestACallbackOpensTrapsOnlyWhileSomethingIsArmed` and `TestACallbackMakesNoForbiddenCall` show the second fix.
+`TestAServiceSurvivesALibraryThatLeavesSignalsBlocked` is an expected failure.

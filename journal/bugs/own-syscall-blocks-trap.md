@@ -34,8 +34,11 @@ Refusing for every unguarded instruction would refuse ordinary programs. A searc
 
 A test of the threads' masks when arming was not built. Go's threads block all signals for moments, and the C library's helpers for good, so it would refuse at random.
 
-**What is left** is a [stated limit](../../docs/limits.md): code that is loaded or made after the start, which no search at the start can see, and the exemptions above.
+**Second fix.** While something is armed, [each call of Go from C unblocks SIGTRAP](library-that-blocks-signals-dies.md). That covers code which no search has seen.
+
+**What is left** is a [stated limit](../../docs/limits.md): code that is loaded or made after the start, and the exemptions above, if that code returns to Go with SIGTRAP blocked or takes the signal over.
+So is a call of Go that is already under way, with the signal blocked, when the first breakpoint is armed.
 
 `TestAssemblyThatBlocksSignalsWithNoRoomForAJump`, `TestCThatBlocksSignalsInAFunctionWithAJumpTable` and `TestOrdinaryProgramsHaveNothingUnguarded` in `internal/inject/trap`;
 `TestAMemberThatMayBlockTrapsUnseenIsArmedOnlyByForce` in e2e/finding.
-`TestAServiceSurvivesGeneratedCodeThatBlocksSignals` in e2e/adopt is an expected failure.
+`TestAServiceSurvivesGeneratedCodeThatBlocksSignals` in e2e/adopt shows the second fix. `TestAServiceSurvivesGeneratedCodeThatLeavesSignalsBlocked` is an expected failure.

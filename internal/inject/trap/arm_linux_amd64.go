@@ -6,6 +6,9 @@ import (
 	"iter"
 	"os"
 	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/trap/cond"
@@ -184,6 +187,8 @@ func (t *trigger) breakpoint() uint32 {
 
 // replace makes triggers the only ones of a breakpoint.
 func (p *Process) replace(id uint32, triggers map[*site]uint32) error {
+	callbackSignals := (*atomic.Uint64)(unsafe.Add(unsafe.Pointer(&p.header), callbackSignalsAt))
+	callbackSignals.Store(1 << (unix.SIGTRAP - 1))
 	var errs []error
 	for _, site := range p.armed[id] {
 		if link, old, _ := p.find(site, id); old != nil && triggers[site] == 0 {
@@ -210,6 +215,9 @@ func (p *Process) replace(id uint32, triggers map[*site]uint32) error {
 		if p.armed[id] = append(p.armed[id], site); old == nil {
 			errs = append(errs, p.syncTrap(site))
 		}
+	}
+	if len(p.armed) == 0 { // it costs each callback a system call
+		callbackSignals.Store(0)
 	}
 	return errors.Join(errs...)
 }

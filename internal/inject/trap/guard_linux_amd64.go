@@ -36,6 +36,7 @@ const (
 	anyFromC    = 1 << 16 // syscall(); the guard gets it added to the number
 	setContext  = anyFromC + 1
 	swapContext = anyFromC + 2
+	enterGo     = anyFromC + 3 // crosscall2, through which C calls Go
 
 	// The stub catches its own faults too.
 	guardedSignals = 1<<unix.SIGTRAP | 1<<unix.SIGBUS | 1<<unix.SIGSEGV

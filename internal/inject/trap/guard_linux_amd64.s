@@ -2,6 +2,7 @@
 #include "textflag.h"
 
 #define SIGTRAP      5
+#define SIG_UNBLOCK  1
 #define SIG_SETMASK  2
 #define SIG_IGN      1
 #define SS_DISABLE   2
@@ -26,7 +27,10 @@ TEXT ·guardStart(SB), NOSPLIT, $0-8
 // number of the system call, and R8 the shared file. If R9 is zero, this is Go's Syscall6.
 // Otherwise R9 is the C function that was called, and DI, SI and DX are its arguments.
 // If that is syscall(), AX has anyFromC too, and R10 the argument that was in R8.
+// It also stands in front of C's calls of Go, for which AX is enterGo.
 TEXT guard<>(SB), NOSPLIT|NOFRAME, $0-0
+	CMPL  AX, $const_enterGo
+	JEQ   callback
 	SUBQ  $(guardFrame__size|8), SP
 	MOVQ  SP, R11
 	MOVQ  $1, guardFrame_byNumber(R11)
@@ -231,5 +235,30 @@ called:
 done:
 	ADDQ $(guardFrame__size|8), SP
 	RET
+
+callback:
+	// C that was loaded or made after the start may have blocked SIGTRAP unseen. R9 is crosscall2, which has four arguments.
+	CMPQ  const_callbackSignalsAt(R8), $0
+	JEQ   intoGo
+	MOVQ  header_forbidden(R8), AX
+	TESTB $(1<<(const_setMask&7)), (const_setMask>>3)(AX)
+	JNZ   intoGo
+	PUSHQ DI
+	PUSHQ SI
+	PUSHQ DX
+	PUSHQ CX
+	MOVL  $SIG_UNBLOCK, DI
+	LEAQ  const_callbackSignalsAt(R8), SI
+	XORL  DX, DX
+	MOVL  $8, R10
+	MOVL  $const_setMask, AX
+	SYSCALL
+	POPQ  CX
+	POPQ  DX
+	POPQ  SI
+	POPQ  DI
+
+intoGo:
+	JMP R9
 
 	QUAD $const_fileMagic // marks the end

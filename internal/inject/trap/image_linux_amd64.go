@@ -26,6 +26,7 @@ type image struct {
 	stepEntry              uint64    // token.StepFunction, or 0
 	ownTrap                uint64    // the trap that runtime.Breakpoint executes, or 0
 	syscall6               uint64    // through which Go code makes any system call
+	crosscall              uint64    // through which C calls Go, or 0
 	guarded                []guarded // in a static C library
 	ownCalls               []callsite.Site
 	unguarded              string   // see Process.Unguarded
@@ -107,6 +108,8 @@ func readImage(exe io.ReaderAt) (*image, error) {
 			return nil, ErrEmbedded
 		case table.IsNamed(s, "internal/runtime/syscall/linux.Syscall6"), table.IsNamed(s, "internal/runtime/syscall.Syscall6"):
 			img.syscall6 = s.Value
+		case table.IsNamed(s, "crosscall2"):
+			img.crosscall = s.Value
 		case static:
 			for _, name := range namesInC {
 				if table.IsNamed(s, name) {

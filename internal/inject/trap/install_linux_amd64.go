@@ -156,6 +156,11 @@ func (p *Process) inject(t *tracee.Tracee, img *image, bias uint64) (err error) 
 			return err
 		}
 	}
+	if img.crosscall != 0 {
+		if err := p.guard(t, img.crosscall+bias, enterGo, at+detoursAt+detourBytes); err != nil {
+			return err
+		}
+	}
 	return errors.Join(p.guardC(t, img.guarded, bias), p.guardOwnCalls(t, img.ownCalls, bias))
 }
 
