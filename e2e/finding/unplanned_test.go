@@ -3,6 +3,7 @@
 package finding
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -63,4 +65,28 @@ func TestABreakpointSaysThatAMemberHasStartedUnarmed(t *testing.T) {
 		said, _ := f.Command(t.Context(), "breakpoints").CombinedOutput() // the coordinator may not listen yet
 		return strings.Contains(string(said), "1 member started unarmed")
 	})
+}
+
+func TestACommandIsArmedThoughItsPlanHasFailed(t *testing.T) {
+	t.Parallel()
+	program := rig.Program("go", "e2e/cost/testdata/nothing")
+	f, mend := startWithoutPlans(t)
+	job := rig.Must(f.Hosts[0].Launch("job", "job", "sh", "-c", `"$0"; true`, program))
+	rig.Until(t, "it starts unarmed, or waits", func() bool {
+		logs := f.Logs()
+		return strings.Contains(logs, "a new member starts unarmed") || strings.Contains(logs, "a new member waits for its breakpoints")
+	})
+	mend()
+	job.Wait()
+	rig.Check(t, f.Coordinator.Restart())
+	var showed error
+	rig.Until(t, "its pass is listed, or said to be missing", func() bool {
+		said, _ := f.Command(t.Context(), "breakpoints").CombinedOutput() // the coordinator may not listen yet
+		list, _ := fleettest.Ask[api.HitList](t.Context(), f.Client, "hits")
+		if len(list.Hits) == 0 && strings.Contains(string(said), "1 member started unarmed") {
+			showed = errors.New("the command passed its breakpoint with no hit")
+		}
+		return showed != nil || len(list.Hits) == 1
+	})
+	knownbug.Expect(t, "failed-plan-starts-member-unarmed", showed)
 }

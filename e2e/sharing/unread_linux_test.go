@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/home"
 )
 
@@ -92,6 +94,20 @@ func TestConditionThatNeedsAReaderTooOftenIsSuspended(t *testing.T) {
 	if hit := awaitHits(c.Admin, 1)[0]; hit.Host != c.Hosts[1].Name {
 		t.Errorf("the hit is %+v", hit)
 	}
+}
+
+func TestAFalseConditionPausesNoFleetThoughItsReaderIsSlow(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--if", needsReader)
+	reader := rig.Must(c.Fleet.Status(t.Context())).Readers[0].PID
+	rig.Halt(t, reader)
+	<-c.send(0, "other", "")
+	_ = syscall.Kill(reader, syscall.SIGKILL) // unless the coordinator has ended it
+	var showed error
+	if lastPause := rig.Must(api.GetTimeline.Call(t.Context(), c.Admin.API(), api.None{})); len(lastPause.Hosts) > 0 {
+		showed = errors.New("the fleet paused for a pass whose condition is false")
+	}
+	knownbug.Expect(t, "false-condition-pauses-fleet", showed)
 }
 
 func TestStopThatNoReaderCanTestIsListedLater(t *testing.T) {

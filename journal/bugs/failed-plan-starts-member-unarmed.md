@@ -1,5 +1,7 @@
 # A member whose plan had failed started unarmed, and nothing said so later
 
+Open: such a member is counted, but it still starts unarmed.
+
 Found by reading, after [ending-agent-starts-member-unarmed](ending-agent-starts-member-unarmed.md). With the coordinator down and an agent that could not run a reader of its own, a job passed a logpoint and ended.
 No hit was listed, and `lull breakpoints` and the logs said nothing.
 
@@ -11,3 +13,4 @@ No hit was listed, and `lull breakpoints` and the logs said nothing.
 A service's own command gets no further wait, since its parent may be timing it. Nor does a member that lacks room, which seldom comes back within seconds.
 
 **Tests.** `TestANewMemberWaitsForAPlanThatHasFailed` and `TestABreakpointSaysThatAMemberHasStartedUnarmed` in e2e/finding.
+`TestACommandIsArmedThoughItsPlanHasFailed` is an expected failure.
