@@ -27,3 +27,13 @@ A C loop with 128 idle sockets got 272 such events in 2,933 scans that borrowed 
 
 **Left.** Busy sockets are still borrowed from running processes while the clock runs at under half its rate. All are when a host is asked about a lost one, or about a full connection's sender. No option can be set without a descriptor.
 `TestASocketThatIsClosedWhileBorrowedLeavesItsEpollSet` in `internal/base/proc` closes one in the middle of the loan, and is an expected failure.
+
+**Tried and not kept.** A trial program froze a C event loop for each scan, with the agent's freezer, and borrowed all its sockets. Each run took 5 s.
+
+| Idle sockets | Events for closed sockets, running | Frozen | Median stop | Longest stop |
+|---|---|---|---|---|
+| 128 | 17 in 2,111 scans | 0 in 1,768 | 1.7 ms | 8.5 ms |
+| 4,096 | 0 in 108 scans | 0 in 102 | 49 ms | 63 ms |
+
+That ends the events, the listing's too. But `lull doctor` and the question about a lost host come while the clock runs, where such a stop could cause an election.
+And each stop can [cut a read short](pause-cuts-transfer-short.md) or [restart a timeout](pause-restarts-socket-timeout.md), in just these programs.

@@ -16,6 +16,9 @@ That tester also found that a pause failed `preadv2` and `pwritev2` on a socket 
 - Other reads under `SO_RCVLOWAT`. TCP wakes a reader only when a whole mark is queued, so the rest could wait for bytes that never come. Reads into several buffers have no rule.
 - The rest runs in code with no unwinding tables. By reading, a C++ thread that is cancelled there runs no destructors.
 
+**Tried and undone.** The rest of a `recvmsg` on a Unix socket was made with no room for ancillary data, as on TCP. This bug's test then passed.
+But a descriptor that came with the second byte was lost: the call returned both bytes, no descriptor and no `MSG_CTRUNC`. A short count is true, and leaves that descriptor for the next call.
+
 **A proof that failed.** The claim was that none of these calls promises a whole count. But recv(2) lets `MSG_WAITALL` return less only for a caught signal, an error, a disconnection or data of another type, and a pause is none of those to the program.
 
 **Tests.** `TestAPauseCutsNoUnusualTransferShort`, `TestManyPausesCutNoTransferOfManyBuffers` and `TestAnUnusualTransferCountsWhatItMovedBeforeAPause` in e2e/adopt. `TestAPauseCutsNoReadOfDescriptorsShort` is an expected failure.

@@ -13,3 +13,6 @@ Found by a model tester of the known bugs. It was ahead of its parent by the fle
 **Test.** `TestProgramsThatStartWithNoAgentJoinTheFleet`.
 
 **Left.** With neither, as while an agent's pod is replaced, no process is there to put the stubs in. The exec can only go ahead without them or wait, and the agent may have been removed for good. `TestAProgramThatStartsWithNoAgentAndNoStandbyJoinsTheFleet` is an expected failure.
+
+**Tried and undone.** The exec waited with no limit. When an agent came 20 s later, the command started with the fleet's clock. Until then it did not start at all.
+So a service would hang at its next command for as long as the agent is away, and for good if that has been removed. Nothing on the host tells the two apart.
