@@ -13,6 +13,7 @@ import (
 	delve "github.com/go-delve/delve/service/api"
 	"github.com/go-delve/delve/service/rpc2"
 	"github.com/google/go-dap"
+	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -119,6 +120,32 @@ func TestABreakpointWhoseReplyWasLostIsCleared(t *testing.T) {
 	e.attach(object{})
 	inOrder(t, e.setBreakpoints("main.go", dap.SourceBreakpoint{Line: 3})[0].Message, "the lead was lost")
 	rig.Until(t, "it is cleared", func() bool { return !c.isSet.Load() })
+}
+
+func TestABreakpointThatACodingAgentCancelledIsCleared(t *testing.T) {
+	c := startScripted(t)
+	c.holdsReply.Store(true)
+	a := c.startCodingAgent()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { // the call ends only by its cancellation
+		_, _ = a.CallTool(ctx, &mcp.CallToolParams{Name: "set_breakpoint", Arguments: object{"group": "app", "location": "main.go:3"}})
+	}()
+	rig.Until(t, "it is set", c.isSet.Load)
+	cancel()
+	rig.Until(t, "it is cleared", func() bool { return !c.isSet.Load() })
+}
+
+func TestACodingAgentGetsNoHitTwiceAfterARestore(t *testing.T) {
+	c := startScripted(t)
+	a := c.startCodingAgent()
+	a.use("set_breakpoint", object{"group": "app", "location": "main.go:3"})
+	before := api.Hit{ID: "abc-1", Kind: api.HitLog, Breakpoint: 1, Owner: "ada", Message: "before the restore"}
+	after := api.Hit{ID: "abc-2", Kind: api.HitLog, Breakpoint: 1, Owner: "ada", Message: "after the restore"}
+	c.list(api.HitList{Hits: []api.Hit{before}})
+	a.use("wait_for_hit", object{"breakpoint": 1}, before.Message)
+	c.list(api.HitList{Hits: []api.Hit{before, before, after}, Restarted: true}) // the page past the agent's cursor has both
+	equal(t, "whether the first comes again", strings.Contains(a.use("wait_for_hit", object{"breakpoint": 1}, after.Message), before.Message), false)
 }
 
 // Two services were built in one folder, and the outer one has sent a message and moved on.

@@ -25,6 +25,7 @@ type scripted struct {
 	ticket ticket.Ticket
 
 	isSet, losesReply atomic.Bool
+	holdsReply        atomic.Bool // until its client gives up
 	hits              atomic.Pointer[api.HitList]
 	listed            notify.Signal
 }
@@ -63,10 +64,14 @@ func startScripted(t *testing.T) *scripted {
 
 func (c *scripted) answerForBreakpoints() {
 	var last atomic.Pointer[api.Breakpoint]
-	serve(c, api.Break, func(_ context.Context, spec api.BreakpointSpec) (api.Breakpoint, error) {
+	serve(c, api.Break, func(ctx context.Context, spec api.BreakpointSpec) (api.Breakpoint, error) {
 		last.Store(&api.Breakpoint{ID: 1, BreakpointSpec: spec, Owner: "ada", File: "/build/main.go", Line: 3, Armed: 1, InSession: true})
 		if c.isSet.Store(true); c.losesReply.Load() {
 			return api.Breakpoint{}, rpc.Errorf(rpc.Unavailable, "the lead was lost")
+		}
+		if c.holdsReply.Load() {
+			<-ctx.Done()
+			return api.Breakpoint{}, ctx.Err()
 		}
 		return *last.Load(), nil
 	})

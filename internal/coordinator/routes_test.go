@@ -5,6 +5,10 @@ import (
 	"go/parser"
 	"go/token"
 	"go/types"
+	"io/fs"
+	"iter"
+	"maps"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -93,18 +97,7 @@ var duties = map[string]string{
 
 func TestEachRouteHasItsDuties(t *testing.T) {
 	found := 0
-	for node := range ast.Preorder(must.Get(parser.ParseFile(token.NewFileSet(), "routes.go", nil, 0))) {
-		call, isCall := node.(*ast.CallExpr)
-		if !isCall {
-			continue
-		}
-		route, isRoute := strings.CutSuffix(strings.TrimSuffix(types.ExprString(call.Fun), "Func"), ".Handle")
-		if !isRoute {
-			continue
-		}
-		if route == "mux" {
-			route = types.ExprString(call.Args[0])
-		}
+	for route, call := range routesIn("routes.go") {
 		found++
 		if want, isListed := duties[route]; !isListed || dutiesOf(call) != want {
 			t.Errorf("%s has %q, and the table says %q", route, dutiesOf(call), want)
@@ -112,6 +105,69 @@ func TestEachRouteHasItsDuties(t *testing.T) {
 	}
 	if found != len(duties) {
 		t.Errorf("there are %d routes, and the table has %d", found, len(duties))
+	}
+}
+
+// otherGuards has each route outside routes.go, and its guard. They are between coordinators, pass a call on to the leader, or serve while a home is refused.
+var otherGuards = map[string]string{
+	"blobs/transfer_linux.go getPart":     "guard",
+	"blobs/transfer_linux.go pull":        "guard",
+	"blobs/transfer_linux.go askCaughtUp": "guard",
+	"member.go getKey":                    "m.Guard",
+	`member.go "POST /api/"`:              "",
+	`member.go "GET /metrics"`:            "",
+	"replica/transport.go askStanding":    "m.Guard",
+	"replica/transport.go contest":        "m.Guard",
+	"replica/transport.go askHears":       "m.guardEra",
+	"replica/transport.go admit":          "m.guardEra",
+	"replica/transport.go appendEntries":  "m.guardRaft",
+	"replica/transport.go requestVote":    "m.guardRaft",
+	"replica/transport.go preVote":        "m.guardRaft",
+	"replica/transport.go takeOver":       "m.guardRaft",
+	"replica/transport.go sendPart":       "m.guardRaft",
+	"restore/refusal.go api.WhoAmI":       "r.ownHome",
+	"restore/refusal.go api.Invite":       "r.ownHome",
+	"restore/refusal.go api.Recover":      "r.ownHome",
+	"restore/refusal.go hostapi.Join":     "r.Tickets.Needs(api.RoleHost)",
+	`restore/refusal.go "/"`:              "",
+}
+
+func TestNoRouteEscapesTheTables(t *testing.T) {
+	found := map[string]string{}
+	err := filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
+		if filepath.Ext(path) != ".go" || path == "routes.go" || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		for route, call := range routesIn(path) {
+			guard := ""
+			if len(call.Args) > 2 {
+				guard = types.ExprString(call.Args[2])
+			}
+			found[filepath.ToSlash(path)+" "+route] = guard
+		}
+		return err
+	})
+	if err != nil || !maps.Equal(found, otherGuards) {
+		t.Errorf("the routes and their guards are\n%q\nand the table has\n%q\n%v", found, otherGuards, err)
+	}
+}
+
+// routesIn yields each route that a file registers, and the call that does so.
+func routesIn(file string) iter.Seq2[string, *ast.CallExpr] {
+	return func(yield func(string, *ast.CallExpr) bool) {
+		for node := range ast.Preorder(must.Get(parser.ParseFile(token.NewFileSet(), file, nil, 0))) {
+			call, isCall := node.(*ast.CallExpr)
+			if !isCall {
+				continue
+			}
+			route, isRoute := strings.CutSuffix(strings.TrimSuffix(types.ExprString(call.Fun), "Func"), ".Handle")
+			if isRoute && route == "mux" {
+				route = types.ExprString(call.Args[0])
+			}
+			if isRoute && !yield(route, call) {
+				return
+			}
+		}
 	}
 }
 

@@ -5,4 +5,4 @@
 - **Cause:** The adapter took any error to mean that nothing was set.
 - **Fix:** After such a call, the session clears each of its breakpoints at that place that was never confirmed. The prompt, `lull dlv` and `lull mcp` share that.
 - **Cost:** None.
-- **Test:** `TestABreakpointWhoseReplyWasLostIsCleared`.
+- **Test:** `TestABreakpointWhoseReplyWasLostIsCleared`, `TestABreakpointThatACodingAgentCancelledIsCleared`.
