@@ -1,12 +1,17 @@
 package sharing
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/home"
 )
 
@@ -26,6 +31,30 @@ func TestPassesThatWaitedForAReaderOnTwoHostsAreNumberedByTime(t *testing.T) {
 	}
 	if slices.Sort(got); !slices.Equal(got, []string{"0", "1", "2", "3"}) {
 		t.Errorf("the hits are passes %q", got)
+	}
+}
+
+// A capture asks a reader at once, while an earlier one on the disk is only tried now and then.
+func TestAFreshCaptureDoesNotOvertakeOneThatWaitsForAReader(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", `word+"." != "."`, "--times", "1")
+	c.Coordinator.Crash()
+	<-c.send(0, "first", "")
+	awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), `-1","breakpoint"`)
+	sending, stop := context.WithCancel(t.Context())
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	defer stop()
+	sender.Go(func() {
+		for ; sending.Err() == nil; notify.Sleep(sending, 12*time.Millisecond) { // under the rate that would suspend the breakpoint
+			<-c.send(0, "later", "")
+		}
+	})
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("the host is back", func(s api.Status) bool { return len(s.Processes) == 1 })
+	if hit := awaitHits(c.Admin, 1)[0]; !strings.HasSuffix(hit.ID, "-1") {
+		t.Errorf("the hit is a later pass: %+v", hit)
 	}
 }
 

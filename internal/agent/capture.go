@@ -140,7 +140,10 @@ func (a *hitService) shoot(p *visit, s *shot) {
 		defer cancel()
 		if reading, err := a.readPass(ctx, p.question(s.stack[0], true)); err == nil {
 			a.lacks.note(p, reading)
-			if s.reading = &reading; !reading.Met {
+			if !reading.Met || !p.followsUntested() {
+				s.reading = &reading
+			}
+			if !reading.Met {
 				return
 			}
 		}

@@ -96,6 +96,12 @@ func (v *visit) begin(plan *hostapi.Plan) {
 	v.run()
 }
 
+// followsUntested reports whether other passes of a count wait for a reader. This one must then be tested behind them,
+// or it would take an earlier one's number. A pass for a stop or a snapshot cannot wait that long.
+func (v *visit) followsUntested() bool {
+	return v.intent.Counts() && !v.intent.Stops() && !v.intent.Keeps() && v.hits.unread.HasUntested(int(v.Breakpoint))
+}
+
 func (v *visit) whyUnreadable(plan *hostapi.Plan) string {
 	switch {
 	case v.Member.Local == nil, plan == nil && v.test != "":

@@ -39,6 +39,13 @@ func (q *Queue) noteTested(record *hostapi.HitRecord) {
 	}
 }
 
+// HasUntested reports whether Untested would find a pass.
+func (q *Queue) HasUntested(breakpoint int) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.untested[breakpoint]) > 0
+}
+
 // Untested describes a breakpoint's untested passes, in memory and on the disk.
 func (q *Queue) Untested(breakpoint int) (passes hostapi.Unoffered) {
 	q.mu.Lock()

@@ -74,6 +74,18 @@ func TestACopyOfAHostsDiskLeavesThatHostsCounterAlone(t *testing.T) {
 	f.expect("1", "2")
 }
 
+func TestAPassThatACopyOfItsDiskOffersTooIsOneHit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, "", 2)
+		f.tell("a", 1, 1, hitcount.Report{Epoch: 10})
+		go f.tell("b", 1, 0, hitcount.Report{Epoch: 20, Wanted: 2}, passAt(2, 1), passAt(3, 2))
+		time.Sleep(time.Second)
+		f.tell("a", 1, 0, hitcount.Report{Epoch: 10, Wanted: 1}, passAt(2, 1))
+		synctest.Wait()
+		f.expect("2", "3")
+	})
+}
+
 func TestAnEndlessShareThatIsLostIsOwnedUpTo(t *testing.T) {
 	f := newFleet(t, ">= 1", 0)
 	f.report("a", hitcount.Report{Epoch: 10})

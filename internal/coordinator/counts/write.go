@@ -338,6 +338,9 @@ func (w *write) numberInTurn() {
 		if len(silent) > 0 && w.book.OrderMatters() {
 			p.Record.Note = strings.TrimSuffix("counted ahead of any earlier passes on host "+hosts.NameSome(silent)+", which did not answer; "+p.Record.Note, "; ")
 		}
+		if number, isHit := w.numberOf(p.Record.ID); isHit { // a copy of its disk may have offered it since this call came
+			c.reply.Rulings[p.Record.ID] = hostapi.CountRuling{Met: true, Number: number}
+		}
 		if c.reply.Rulings[p.Record.ID].Met { // it has come twice, under two places
 			w.book.Void(epoch, p.Record.Waits.Pass)
 		} else if hit, ok := w.book.Number(hitcount.Pass{Epoch: epoch, Place: p.Record.Waits.Pass, Time: p.Record.Time.UnixNano(), Held: p.Held}); !ok {
