@@ -131,7 +131,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		tasks.Go(func() error { a.dir.WatchForRemoval(working, config.Home, &a.members, config.Hold); return nil })
 	}
 	tasks.Go(a.session.Run)
-	go a.arming.ArmAll()
+	if !a.orders.BeganBehind { // or else that would disarm the breakpoints that it lacks
+		go a.arming.ArmAll()
+	}
 	select {
 	case <-working.Done():
 	case <-db.Damaged():
@@ -150,6 +152,7 @@ func (a *agent) open() (err error) {
 	if a.orders, err = orders.Open(a.db, a.dir); err != nil {
 		return err
 	}
+	a.hits.lacksOrders.Store(a.orders.BeganBehind)
 	if a.page, err = clock.OpenPage(a.dir.ClockPage()); err != nil {
 		return err
 	}
@@ -257,7 +260,7 @@ func (a *agent) signOff(cause error) {
 	if !errors.Is(cause, ErrAbandoned) {
 		a.processes.Shut()
 	}
-	if ctx.Err() == nil { // their hits are on disk, even those that still waited for a pause to end
+	if ctx.Err() == nil && !a.hits.lacksOrders.Load() { // their hits are on disk, even those that still waited for a pause to end
 		defer func() { a.dropRings(errors.Is(cause, ErrAbandoned) || a.uplink.IsLeaving()) }()
 	}
 	patience := session.LeavePatience

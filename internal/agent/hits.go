@@ -39,8 +39,9 @@ type hitService struct {
 	ahead       ahead
 	senders     senderCopies
 	retained    retained
-	hasGivenUp  bool  // on the passes that wait, as the host leaves
-	began       int64 // when this agent did, in real time
+	lacksOrders atomic.Bool // the rings may have hits of breakpoints that only the coordinator knows, so none is read
+	hasGivenUp  bool        // on the passes that wait, as the host leaves
+	began       int64       // when this agent did, in real time
 }
 
 // dispatch starts on a hit. It must not wait, since all rings wait for it. A visit that may wait joins a group.

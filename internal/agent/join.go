@@ -22,8 +22,14 @@ func (a sessionHost) Memory() uint64 { return vitals.MemoryID(a.dir.ClockPage())
 func (a sessionHost) Welcomed(welcome hostapi.Welcome, old, now session.Enrolment) error {
 	a.keeping.FollowLeader(welcome.LedSince)
 	newKey := a.orders.Get().TagKey != welcome.Orders.TagKey
+	if a.orders.Get().Fleet != welcome.Orders.Fleet && a.hits.lacksOrders.Swap(false) {
+		a.hits.scanRings() // first, since this fleet's ids mean something else
+	}
 	if a.arming.TakeOrders(welcome.Orders, welcome.Version); newKey {
 		a.giveTagKey(welcome.Orders.TagKey)
+	}
+	if a.hits.lacksOrders.Swap(false) {
+		a.page.Ring()
 	}
 	host := a.clock.Load()
 	if host == nil {

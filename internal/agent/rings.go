@@ -43,6 +43,9 @@ func (a *hitService) watchRings() error {
 
 // scanRings reports whether some member has a breakpoint with a condition.
 func (a *hitService) scanRings() (conditional bool) {
+	if a.lacksOrders.Load() {
+		return false
+	}
 	a.scanning.Lock()
 	defer a.scanning.Unlock()
 	a.freePlaces()

@@ -1,7 +1,6 @@
 package orders
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,8 +8,8 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/members"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/base/store/storetest"
 	"lull.example/lull/internal/hostapi"
 )
@@ -27,18 +26,35 @@ func setWithNoRoom(t *testing.T) *Copy {
 	return agent
 }
 
-func checkWithEmptyDisk(t *testing.T, dir members.RunDir) error {
-	if _, known := must.Get(Open(storetest.Open(t), dir)).Intent(1); !known {
-		return errors.New("the next agent does not know the breakpoint, and so would drop its hits")
-	}
-	return nil
-}
-
 func TestOrdersReachTheRunFolderOnceItHasRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		agent := setWithNoRoom(t)
-		knownbug.Expect(t, "full-shm-and-lost-disk-drop-hits", checkWithEmptyDisk(t, agent.dir))
 		time.Sleep(2 * refilePause)
-		must.Succeed(t, checkWithEmptyDisk(t, agent.dir))
+		if _, known := must.Get(Open(storetest.Open(t), agent.dir)).Intent(1); !known {
+			t.Error("the next agent does not know the breakpoint")
+		}
 	})
+}
+
+func TestAnAgentKnowsWhetherItsDiskHasWhatTheRunFolderRefused(t *testing.T) {
+	dir := members.RunDir(filepath.Join(t.TempDir(), "run"))
+	disks := []*store.DB{storetest.Open(t)} // by the last orders that each has
+	for changed := int64(1); changed <= 4; changed++ {
+		disk := storetest.Open(t)
+		if changed > 2 {
+			must.Succeed(t, os.Symlink("/dev/full", dir.OrdersFile()+".new"))
+		}
+		must.Get(Open(disk, dir)).Set(hostapi.Orders{Changed: changed})
+		disk.Settle()
+		disks = append(disks, disk)
+	}
+	for has, disk := range disks {
+		if next := must.Get(Open(disk, dir)); next.Get().Changed != int64(max(has, 2)) || next.BeganBehind != (has < 4) {
+			t.Errorf("with orders %d on its disk, an agent has %d; behind: %v", has, next.Get().Changed, next.BeganBehind)
+		}
+	}
+	must.Get(Open(disks[0], dir)).Set(hostapi.Orders{Changed: 5})
+	if _, err := os.Stat(outdatedFile(dir)); err == nil {
+		t.Error("the outdated copy stays once there is room")
+	}
 }

@@ -38,6 +38,8 @@ type Copy struct {
 	dir     members.RunDir
 	current atomic.Pointer[knownOrders]
 	settled atomic.Pointer[[]int] // see Forget
+	// BeganBehind says that the last agent had later orders than Open could find. It does not change.
+	BeganBehind bool
 
 	filing    sync.Mutex  // held while the run folder's file is written
 	isUnfiled atomic.Bool // the last such write has failed
@@ -62,6 +64,7 @@ type editions struct {
 // Open takes up the last agent's copy.
 func Open(db *store.DB, dir members.RunDir) (*Copy, error) {
 	var known knownOrders
+	copied := &Copy{db: db, dir: dir}
 	err := members.ReadJSON(dir.OrdersFile(), &known)
 	if err != nil {
 		if known = (knownOrders{}); !errors.Is(err, fs.ErrNotExist) {
@@ -73,8 +76,8 @@ func Open(db *store.DB, dir members.RunDir) (*Copy, error) {
 				known.Cleared[int(id)] = intent
 			}
 		})
+		copied.BeganBehind = known.compareWithOutdated(dir)
 	}
-	copied := &Copy{db: db, dir: dir}
 	copied.current.Store(&known)
 	return copied, err
 }
@@ -92,7 +95,7 @@ func (o *Copy) Set(orders hostapi.Orders) {
 	o.filing.Lock()
 	if err := o.file(&next); err != nil {
 		slog.Warn("cannot keep a copy of the breakpoints beside the services", "error", err)
-		_ = os.Remove(o.dir.OrdersFile()) // an old copy would win over the disk's
+		markOutdated(o.dir, orders)
 	}
 	o.current.Store(&next)
 	o.filing.Unlock()
@@ -103,7 +106,9 @@ func (o *Copy) Set(orders hostapi.Orders) {
 // file needs the lock.
 func (o *Copy) file(known *knownOrders) error {
 	err := members.WriteJSON(o.dir.OrdersFile(), known)
-	o.isUnfiled.Store(err != nil)
+	if o.isUnfiled.Store(err != nil); err == nil {
+		_ = os.Remove(outdatedFile(o.dir)) // there is seldom one
+	}
 	return err
 }
 
