@@ -1,13 +1,11 @@
 package sharing
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -40,11 +38,14 @@ func TestAHostIsNamedAsSoonAsItsCallsAreCut(t *testing.T) {
 	c.Network.CutCalls(c.Hosts[0].Name)
 	defer c.Network.Reset()
 	<-c.send(0, "word", "")
-	var showed error
 	if list, err := fleettest.Ask[api.HitList](t.Context(), c.Client, "hits"); err == nil && len(list.Hits)+len(list.Notes) == 0 {
-		showed = errors.New("the list lacks the hit, and has no note")
+		t.Error("the list lacks the hit, and has no note")
 	}
-	knownbug.Expect(t, "half-cut-host-unnamed-at-first", showed)
+	c.Network.Reset()
+	rig.Until(t, "the list has the hit, and no note", func() bool {
+		list, _ := fleettest.Ask[api.HitList](t.Context(), c.Client, "hits")
+		return len(list.Hits) == 1 && len(list.Notes) == 0
+	})
 }
 
 func (c counters) awaitNote(text string) {

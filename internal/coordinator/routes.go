@@ -100,6 +100,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.Join.Handle(mux, hostapi.MaxRequestBytes, c.whileLeading(host), c.roster.Join)
 	hostapi.AwaitCommit.Handle(mux, limit, host, c.roster.AwaitCommit)
 	hostapi.Linger.Handle(mux, limit, host, c.roster.Linger)
+	hostapi.Echo.Handle(mux, limit, host, func(_ context.Context, none api.None) (api.None, error) { return none, nil })
 	hostapi.Leave.Handle(mux, limit, host, c.roster.Leave)
 	hostapi.Report.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.Report)
 	hostapi.Ration.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.Ration)

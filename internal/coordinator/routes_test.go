@@ -71,6 +71,7 @@ var duties = map[string]string{
 	"hostapi.GetPlans":      "host",
 	"hostapi.Join":          "host",
 	"hostapi.AwaitCommit":   "host",
+	"hostapi.Echo":          "host",
 	"hostapi.Linger":        "host",
 	"hostapi.Leave":         "host",
 	"hostapi.Report":        "host",

@@ -13,6 +13,8 @@ import (
 // gone fail with rpc.NotFound.
 var (
 	Ping = rpc.NewMethod[api.None, api.None]("agent/ping")
+	// CallBack returns once the agent has called Echo, which shows that its reports get through too.
+	CallBack = rpc.NewMethod[api.None, api.None]("agent/call-back")
 	// Apply returns once the orders are on disk and every member is armed. It gives
 	// the inventory, if that is newer than the coordinator's.
 	Apply = rpc.NewMethod[ApplyRequest, *Inventory]("agent/apply")

@@ -23,6 +23,8 @@ var (
 	Join = rpc.NewMethod[JoinRequest, Welcome]("host/join")
 	// Linger returns only when the session is over, so each side sees the other go.
 	Linger = rpc.NewMethod[api.None, api.None]("host/linger")
+	// Echo does nothing. See CallBack.
+	Echo = rpc.NewMethod[api.None, api.None]("host/echo")
 	// AwaitCommit returns a lone coordinator's latest commit, once that is another than the given one.
 	AwaitCommit = rpc.NewMethod[Commit, Commit]("host/commit")
 	Leave       = rpc.NewMethod[LeaveRequest, api.None]("host/leave")

@@ -46,9 +46,10 @@ type Link struct {
 	returned  atomic.Pointer[time.Time] // when the session began, or its last long silence ended
 	reported  atomic.Pointer[time.Time] // its inventory
 	ended     atomic.Pointer[time.Time]
-	disk      atomic.Value      // what is wrong with it, as a string
-	doubt     atomic.Value      // why a silent host is not taken for gone, as a string
-	inventory hostapi.Inventory // guarded by the Table; replaced, never edited
+	callBack  atomic.Pointer[callBack] // the latest
+	disk      atomic.Value             // what is wrong with it, as a string
+	doubt     atomic.Value             // why a silent host is not taken for gone, as a string
+	inventory hostapi.Inventory        // guarded by the Table; replaced, never edited
 }
 
 // NewLink begins a session, which ends with ctx at the latest.

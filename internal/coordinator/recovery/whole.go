@@ -71,9 +71,10 @@ func (s *Service) isSilent(id int) bool {
 	return link.IsSilent() || !s.Hosts.IsConnected(id)
 }
 
-func (s *Service) silentHosts() (names []string) {
+// silentHosts names those, and the hosts with some other ids.
+func (s *Service) silentHosts(others map[int]bool) (names []string) {
 	for id, member := range s.Orders.Get().Roster.ByID {
-		if s.isSilent(id) {
+		if s.isSilent(id) || others[id] {
 			names = append(names, member.Name)
 		}
 	}
@@ -92,7 +93,7 @@ func (s *Service) awaited() []string {
 	if err != nil || !s.Recoveries.Vouched() && len(s.Recoveries.Unheard(s.Orders.Get(), s.Hosts)) > 0 {
 		return behind
 	}
-	silent, era := s.silentHosts(), s.Orders.Get().Commit.Era
+	silent, era := s.silentHosts(nil), s.Orders.Get().Commit.Era
 	return slices.DeleteFunc(behind, func(name string) bool {
 		return slices.Contains(silent, name) && (gap == "" || roster.HasCaughtUpIn(s.DB, name, era))
 	})
@@ -123,9 +124,9 @@ func (s *Service) AwaitHosts(ctx context.Context, patient bool) (missing string)
 	return notGiven("hits", append(behind, hostsOf(s.unread(ofHits))...))
 }
 
-// NotesOnHits names the hosts that may have hits which no coordinator has had.
-func (s *Service) NotesOnHits() (notes []string) {
-	if silent := s.silentHosts(); len(silent) > 0 {
+// NotesOnHits names the hosts that may have hits which no coordinator has had. Unanswered is from hosts.Table.Unanswered.
+func (s *Service) NotesOnHits(unanswered map[int]bool) (notes []string) {
+	if silent := s.silentHosts(unanswered); len(silent) > 0 {
 		notes = append(notes, "host "+hosts.NameSome(silent)+" is silent, so its newest hits are not listed yet")
 	}
 	var stalled []string
