@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -55,6 +57,34 @@ func TestAFreshCaptureDoesNotOvertakeOneThatWaitsForAReader(t *testing.T) {
 	c.awaitStatus("the host is back", func(s api.Status) bool { return len(s.Processes) == 1 })
 	if hit := awaitHits(c.Admin, 1)[0]; !strings.HasSuffix(hit.ID, "-1") {
 		t.Errorf("the hit is a later pass: %+v", hit)
+	}
+}
+
+func TestPassesThatALateAgentFindsTogetherAreNumberedByTime(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	_, second := c.launch(c.Hosts[0], "second", counterProgram())
+	c.addresses = append(c.addresses, second)
+	agent := rig.Must(c.Hosts[0].AgentPID(t.Context()))
+	const reads = `word+"." != "."`
+	for i, flags := range [][]string{{"--capture", "--if", reads}, {"--log", "{word}", "--if", reads}, {"--capture", "--mine"}, {"--log", "{word}", "--mine"}} {
+		id := fmt.Sprint(i + 1)
+		c.Admin.Do(append([]string{"break", "counter", "main.serve", "--hit-count", "% 3"}, flags...)...)
+		rig.Halt(t, agent)
+		for n := range 9 {
+			<-c.send(1-n%2, "word", "admin")
+		}
+		rig.Check(t, syscall.Kill(agent, syscall.SIGCONT))
+		var got []string
+		for _, hit := range awaitHits(c.Admin, 3, "--breakpoint", id) {
+			_, place, _ := strings.Cut(hit.ID, "-")
+			passesBefore := i * map[bool]int{true: 5, false: 4}[hit.Process == "second"]
+			got = append(got, fmt.Sprint(hit.Process, " ", rig.Must(strconv.Atoi(place))-passesBefore))
+		}
+		if slices.Sort(got); !slices.Equal(got, []string{"counter-h1 3", "second 2", "second 5"}) {
+			t.Errorf("with %q, the hits are passes %q", flags, got)
+		}
+		c.Admin.Do("clear", id)
 	}
 }
 

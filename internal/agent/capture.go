@@ -153,6 +153,7 @@ func (a *hitService) shoot(p *visit, s *shot) {
 }
 
 // placeEarly gives a pass its place in a count if its own process's copy shows that it has one, since its callers may be slow.
+// If only the reader's queue can tell, other hosts' passes are kept waiting for that.
 func (p *visit) placeEarly(s *shot) {
 	if !p.intent.Counts() || p.state.Qualifies() {
 		return
@@ -161,9 +162,13 @@ func (p *visit) placeEarly(s *shot) {
 	if state.Captured(p.whose(s.chain, s.unproven), false); s.reading != nil {
 		state.Read(s.reading.Met, s.reading.Problem)
 	}
-	if state.Qualifies() {
-		p.hits.counts.Unnumbered(p.intent, &record)
+	p.hits.counts.Unnumbered(p.intent, &record)
+	switch {
+	case state.Qualifies() && p.counting.await(testPatience):
 		p.hits.counts.Place(&record, func(c *trap.Counter) uint64 { return p.Member.Traps.Count(p.Hit, c) })
+		p.endCountTurn()
+	case p.counting != nil && state.Next() == pass.Ask:
+		p.hits.unread.Expect(&record)
 	}
 }
 

@@ -36,6 +36,7 @@ type hitService struct {
 	replyHolds  delay.Holds[heldReply]
 	lastCount   atomic.Uint64 // how many that ring had
 	lacks       lacks
+	countOrder  countOrder
 	ahead       ahead
 	senders     senderCopies
 	retained    retained
@@ -102,6 +103,9 @@ func (a *hitService) dispatch(m *members.Member, taken *members.TakenHit, visits
 		}
 	}
 	plan := m.PlanOf(id, intent.Condition)
+	if v.needsCountTurn(plan) {
+		v.counting = a.countOrder.reserve(id, min(hit.Real, a.page.Real()))
+	}
 	if plan != nil && !hit.Outcome.Parks() {
 		v.begin(plan) // quick, and so these stay in order
 		return

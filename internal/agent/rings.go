@@ -48,6 +48,7 @@ func (a *hitService) scanRings() (conditional bool) {
 	}
 	a.scanning.Lock()
 	defer a.scanning.Unlock()
+	began := a.page.Real()
 	a.freePlaces()
 	for _, m := range a.members.All() {
 		exited := m.Exited.Load() // read first: if so, the ring has its last hit
@@ -65,6 +66,9 @@ func (a *hitService) scanRings() (conditional bool) {
 			a.losses.Flush() // the next agent could not count them from its file
 			a.processes.Retire(m)
 		}
+	}
+	if a.countOrder.endScan(began, a.orders) {
+		a.page.Ring()
 	}
 	return conditional
 }

@@ -37,6 +37,7 @@ type visit struct {
 	record hostapi.HitRecord
 
 	asking, listing *members.Turn // nil unless it is a logpoint's
+	counting        *countTurn    // nil unless it needsCountTurn, and once that turn has ended
 
 	test   string // what is left of the condition, for a reader to evaluate
 	needs  image.Needs
@@ -94,12 +95,6 @@ func (v *visit) begin(plan *hostapi.Plan) {
 	}
 	v.noteError()
 	v.run()
-}
-
-// followsUntested reports whether other passes of a count wait for a reader. This one must then be tested behind them,
-// or it would take an earlier one's number. A pass for a stop or a snapshot cannot wait that long.
-func (v *visit) followsUntested() bool {
-	return v.intent.Counts() && !v.intent.Stops() && !v.intent.Keeps() && v.hits.unread.HasUntested(int(v.Breakpoint))
 }
 
 func (v *visit) whyUnreadable(plan *hostapi.Plan) string {
@@ -211,7 +206,9 @@ func (v *visit) count() {
 	case v.intent.Location == api.AtError && v.intent.Times > 0:
 		v.countError()
 	default:
+		v.awaitCountTurn()
 		v.countWithin(noWait)
+		v.endCountTurn()
 	}
 }
 
@@ -319,7 +316,9 @@ func (v *visit) ask() {
 		a.counts.Unnumbered(v.intent, &waiting.Record)
 	}
 	v.Release()
-	v.asking.End(func() { a.unread.Add(waiting, v) })
+	turn := v.counting
+	v.counting = nil // the queue keeps the order from here on
+	v.asking.End(func() { turn.end(func() { a.unread.Add(waiting, v) }) })
 }
 
 // Read implements unread.Waiter.
@@ -366,6 +365,7 @@ func (v *visit) dismiss() {
 // endUnlisted is dismiss for a pass that keeps its place.
 func (v *visit) endUnlisted() {
 	v.Release()
+	v.endCountTurn()
 	v.asking.Skip()
 	v.listing.Skip()
 	v.hits.outbox.Cancel(int(v.Breakpoint))
@@ -382,6 +382,7 @@ func (a *hitService) list(v *visit) {
 		saved = a.retain(t, "", nil)
 	}
 	a.sendAheadOfFlood(record)
+	v.endCountTurn()
 	v.asking.Skip()
 	v.listing.End(func() { a.outbox.Add(record, func() { t.AfterRelease(saved) }) })
 }

@@ -25,6 +25,9 @@ func (q *Queue) noteUntested(record *hostapi.HitRecord) {
 	q.untested[record.Breakpoint][record.ID] = record.Time.UnixNano()
 }
 
+// Expect counts a pass among the untested ones already. Add must follow.
+func (q *Queue) Expect(record *hostapi.HitRecord) { q.noteUntested(record) }
+
 func (q *Queue) noteTested(record *hostapi.HitRecord) {
 	if !isUntested(record) {
 		return
