@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -42,9 +43,56 @@ func TestAHostIsNamedAsSoonAsItsCallsAreCut(t *testing.T) {
 		t.Error("the list lacks the hit, and has no note")
 	}
 	c.Network.Reset()
-	rig.Until(t, "the list has the hit, and no note", func() bool {
-		list, _ := fleettest.Ask[api.HitList](t.Context(), c.Client, "hits")
-		return len(list.Hits) == 1 && len(list.Notes) == 0
+	c.awaitWholeList(1)
+}
+
+func TestTheFirstListAfterAnOutageNamesAHostWhosePassesWaitForAReader(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1, "--no-reader")
+	operator := c.Invite("readers", api.RoleAdmin)
+	startReader := func() *fleettest.Process {
+		command := operator.Command(t.Context(), "reader", "--listen", "127.0.0.1:0")
+		reader := rig.Must(fleettest.Background(command, filepath.Join(c.Dir, "reader.log")))
+		t.Cleanup(func() { fleettest.Stop(reader) })
+		c.awaitStatus("a reader has joined", func(s api.Status) bool { return len(s.Readers) == 1 })
+		return reader
+	}
+	reader := startReader()
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	fleettest.Stop(reader)
+	<-c.send(0, "word", "")
+	const note = "passes on host h1 wait for a reader"
+	c.awaitNote(note)
+	c.Coordinator.Crash()
+	rig.Check(t, c.Coordinator.Restart())
+	if list := wholeList[api.HitList](c, "hits"); len(list.Notes) == 0 {
+		t.Errorf("the list has %d hits, and no note", len(list.Hits))
+	}
+	startReader()
+	c.awaitWholeList(1)
+}
+
+func TestAHostWhosePassesWaitForTheirNumbersIsNamed(t *testing.T) {
+	t.Parallel()
+	c := countersIn(t, fleettest.Config{Hosts: 2, Proxies: true})
+	c.Admin.Do("break", "counter", "main.serve", "--capture", "--hit-count", "> 199")
+	<-c.send(1, "first", "")
+	c.awaitPasses(1)
+	c.Network.CutCalls(c.Hosts[1].Name) // with its share
+	defer c.Network.Reset()
+	for range 199 {
+		<-c.send(0, "word", "")
+	}
+	c.awaitNote("passes on host h1 wait for a reader or for their numbers")
+	c.Network.Reset()
+	c.awaitWholeList(1)
+}
+
+func (c counters) awaitWholeList(hits int) {
+	c.Admin.T.Helper()
+	rig.Until(c.Admin.T, "the list has the hits, and no note", func() bool {
+		list, _ := fleettest.Ask[api.HitList](c.Admin.T.Context(), c.Client, "hits")
+		return len(list.Hits) == hits && len(list.Notes) == 0
 	})
 }
 

@@ -14,7 +14,8 @@ import (
 var (
 	Ping = rpc.NewMethod[api.None, api.None]("agent/ping")
 	// CallBack returns once the agent has called Echo, which shows that its reports get through too.
-	CallBack = rpc.NewMethod[api.None, api.None]("agent/call-back")
+	// It gives the breakpoints whose passes are held up on the host, for a reader or for their numbers.
+	CallBack = rpc.NewMethod[api.None, []int]("agent/call-back")
 	// Apply returns once the orders are on disk and every member is armed. It gives
 	// the inventory, if that is newer than the coordinator's.
 	Apply = rpc.NewMethod[ApplyRequest, *Inventory]("agent/apply")

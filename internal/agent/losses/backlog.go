@@ -2,6 +2,7 @@ package losses
 
 import (
 	"maps"
+	"slices"
 
 	"lull.example/lull/internal/api"
 )
@@ -96,6 +97,13 @@ func (l *Table) LastBacklog(queue string) Backlog {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.counts.Backlogs[queue]
+}
+
+// WaitingIn returns the breakpoints that have passes in a queue.
+func (l *Table) WaitingIn(queue string) []int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Collect(maps.Keys(l.counts.Backlogs[queue].Waiting))
 }
 
 // Waiting counts the passes in all queues, by breakpoint.

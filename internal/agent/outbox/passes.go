@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"strconv"
+	"time"
 
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitlog"
@@ -84,6 +85,21 @@ func breakpointsWithPasses(tx *store.Tx) (breakpoints []int) {
 
 // Unjudged returns the breakpoints whose passes wait.
 func (o *Outbox) Unjudged() ([]int, error) { return store.Read(o.db, breakpointsWithPasses) }
+
+// UnjudgedSince returns those whose first waiting pass is from before some fleet time.
+func (o *Outbox) UnjudgedSince(limit time.Time) (breakpoints []int) {
+	_ = o.db.View(func(tx *store.Tx) { // a damaged file restarts the agent
+		for _, id := range breakpointsWithPasses(tx) {
+			for _, first := range passesOf(id).After(tx, 0) {
+				if first.Time.Before(limit) {
+					breakpoints = append(breakpoints, id)
+				}
+				break
+			}
+		}
+	})
+	return breakpoints
+}
 
 // JudgeOldest offers a breakpoint's oldest passes to judge, which says whether each may be
 // a hit. It moves those that are to the log, and returns how many it has changed.

@@ -2,6 +2,7 @@ package hosts
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 const (
 	callBackTimeout = time.Second
 	// A result is used again for a while, which is longer in a larger fleet. So lists cost a bounded number of calls, however many ask.
+	// One that says that passes are held up has only the second part.
 	callBackLife, callBackLifePerHost = time.Second, 4 * time.Millisecond
 )
 
@@ -21,35 +23,58 @@ const (
 type callBack struct {
 	began time.Time
 	ended atomic.Bool
-	err   error // once it has ended
+	// These are set once it has ended.
+	heldUp []int
+	err    error
 }
 
-// Unanswered returns the ids of the hosts that have sessions and that the clock hears, but whose calls do not get through.
-func (t *Table) Unanswered(ctx context.Context) map[int]bool {
-	links, calls, ids := t.Connected(), map[*Link]*callBack{}, map[int]bool{}
+// Lags are the hosts whose hits are late, though they have sessions and the clock hears them.
+type Lags struct {
+	Unanswered map[int]bool // by id, those whose calls do not get through
+	HeldUp     []string     // those on which passes wait for a reader or for their numbers
+}
+
+// AskForLags calls the hosts. It is about the passes of one breakpoint, or of any for 0.
+func (t *Table) AskForLags(ctx context.Context, breakpoint int) Lags {
+	links, calls, lags := t.Connected(), map[*Link]*callBack{}, Lags{Unanswered: map[int]bool{}}
 	for _, link := range links {
 		if !link.IsSilent() && link.caughtUp.Load() { // or else it is named as silent, or as Behind
-			calls[link] = link.recentCallBack(callBackLife + time.Duration(len(links))*callBackLifePerHost)
+			calls[link] = link.recentCallBack(time.Duration(len(links)) * callBackLifePerHost)
 		}
 	}
 	for link, call := range calls {
 		_ = link.changed.Until(ctx, func() bool { return call.ended.Load() || link.IsSilent() }) // nobody reads the answer if ctx ends
-		if call.ended.Load() && call.err != nil && t.Link(link.ID) == link {
-			ids[link.ID] = true
+		switch {
+		case !call.ended.Load(), t.Link(link.ID) != link:
+		case call.err != nil:
+			lags.Unanswered[link.ID] = true
+		case slices.ContainsFunc(call.heldUp, func(id int) bool { return breakpoint == 0 || id == breakpoint }):
+			lags.HeldUp = append(lags.HeldUp, link.Name)
 		}
 	}
-	return ids
+	slices.Sort(lags.HeldUp)
+	return lags
+}
+
+func (c *callBack) isRecent(life time.Duration) bool {
+	if c == nil || !c.ended.Load() {
+		return c != nil
+	}
+	if len(c.heldUp) == 0 {
+		life += callBackLife
+	}
+	return time.Since(c.began) < life
 }
 
 func (l *Link) recentCallBack(life time.Duration) *callBack {
 	last, next := l.callBack.Load(), &callBack{began: time.Now()}
-	if last != nil && next.began.Sub(last.began) < life || !l.callBack.CompareAndSwap(last, next) {
+	if last.isRecent(life) || !l.callBack.CompareAndSwap(last, next) {
 		return l.callBack.Load()
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(l.Ctx, callBackTimeout)
 		defer cancel()
-		_, next.err = hostapi.CallBack.Call(ctx, l.Client, api.None{})
+		next.heldUp, next.err = hostapi.CallBack.Call(ctx, l.Client, api.None{})
 		next.ended.Store(true)
 		l.changed.Broadcast()
 	}()

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/access"
@@ -124,10 +125,24 @@ func (s *Service) AwaitHosts(ctx context.Context, patient bool) (missing string)
 	return notGiven("hits", append(behind, hostsOf(s.unread(ofHits))...))
 }
 
-// NotesOnHits names the hosts that may have hits which no coordinator has had. Unanswered is from hosts.Table.Unanswered.
-func (s *Service) NotesOnHits(unanswered map[int]bool) (notes []string) {
-	if silent := s.silentHosts(unanswered); len(silent) > 0 {
+// AskForLags comes before a list of hits is read, for NotesOnHits.
+func (s *Service) AskForLags(ctx context.Context, request api.HitsRequest) hosts.Lags {
+	if request.Wait || request.Marks || s.Orders.Get().Intents.IsBlank() { // one who asks for marks goes on to follow the list
+		return hosts.Lags{}
+	}
+	if request.After == (api.Cursor{}) && len(s.awaited()) > 0 { // a host that has just returned has the most passes waiting
+		s.AwaitHosts(ctx, true)
+	}
+	return s.Hosts.AskForLags(ctx, request.Breakpoint)
+}
+
+// NotesOnHits names the hosts that may have hits which no coordinator has had.
+func (s *Service) NotesOnHits(lags hosts.Lags) (notes []string) {
+	if silent := s.silentHosts(lags.Unanswered); len(silent) > 0 {
 		notes = append(notes, "host "+hosts.NameSome(silent)+" is silent, so its newest hits are not listed yet")
+	}
+	if len(lags.HeldUp) > 0 {
+		notes = append(notes, "passes on host "+hosts.NameSome(lags.HeldUp)+" wait for a reader or for their numbers, so their hits are not listed yet")
 	}
 	var stalled []string
 	for id, member := range s.Orders.Get().Roster.ByID {

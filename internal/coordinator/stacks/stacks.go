@@ -238,13 +238,10 @@ func (c *Service) GetHits(ctx context.Context, request api.HitsRequest) (api.Hit
 		c.Recovery.AwaitSnapshots(ctx)
 	}
 	c.Snapshots.TakeArrivals(c.Blobs.Arrivals())
-	var unanswered map[int]bool
-	if !request.Wait && !request.Marks && !c.Recovery.Orders.Get().Intents.IsBlank() { // one who asks for marks goes on to follow the list
-		unanswered = c.Hosts.Unanswered(ctx)
-	}
+	lags := c.Recovery.AskForLags(ctx, request)
 	list, err := c.Hits.List(ctx, request, owner)
 	if !request.Wait {
-		list.Notes = c.Recovery.NotesOnHits(unanswered)
+		list.Notes = c.Recovery.NotesOnHits(lags)
 	}
 	storing := map[string]bool{} // first, so that a job which ends meanwhile is seen one way or the other
 	for _, job := range c.Floor.Jobs() {
