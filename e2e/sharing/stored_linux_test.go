@@ -11,6 +11,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
 )
@@ -112,21 +113,48 @@ func TestALeavingHostLeavesItsBuilds(t *testing.T) {
 	}
 }
 
-func TestAHostServesABuildThatItsDiskHasRefused(t *testing.T) {
+// captureWithNoRoom captures a build that neither its host's disk nor the coordinator, which is away, can take.
+func captureWithNoRoom(t *testing.T) (c counters, builds string) {
 	t.Parallel()
-	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
-	builds := home.Home(c.Hosts[0].Home).AgentBuilds()
+	c = counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
+	builds = home.Home(c.Hosts[0].Home).AgentBuilds()
 	rig.Check(t, os.RemoveAll(builds))
 	rig.Check(t, os.WriteFile(builds, nil, 0o600)) // so every copy fails
 	c.launch(c.Hosts[0], "counter-1", counterProgram())
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
 	c.Coordinator.Crash()
 	c.captureNewBuild()
-	rig.Check(t, c.Coordinator.Restart())
+	return c, builds
+}
+
+// firstHitOnReturn restarts the coordinator.
+func (c counters) firstHitOnReturn() string {
+	rig.Check(c.Admin.T, c.Coordinator.Restart())
 	c.awaitStatus("the host is back", func(s api.Status) bool { return !s.Hosts[0].Silent })
-	if got := c.Admin.Print("word", "--hit", awaitHits(c.Admin, 1)[0].ID); got != `"first"` {
+	return awaitHits(c.Admin, 1)[0].ID
+}
+
+func TestAHostServesABuildThatItsDiskHasRefused(t *testing.T) {
+	c, _ := captureWithNoRoom(t)
+	if got := c.Admin.Print("word", "--hit", c.firstHitOnReturn()); got != `"first"` {
 		t.Errorf("word is %s", got)
 	}
+}
+
+func TestARefusedBuildIsStoredOnceThereIsRoom(t *testing.T) {
+	c, builds := captureWithNoRoom(t)
+	awaitOnDisk(t, filepath.Join(c.Dir, "h1.log"), "cannot keep a copy of a build")
+	rig.Check(t, os.Remove(builds))
+	rig.Until(t, "the build is stored", func() bool { return len(rig.Must(filepath.Glob(filepath.Join(builds, "[0-9a-f]*")))) > 0 })
+}
+
+func TestARefusedBuildOutlivesItsAgent(t *testing.T) {
+	c, _ := captureWithNoRoom(t)
+	awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), "newcomer")
+	killAgentAndWatchdog(t, c.Hosts[0])
+	rig.Check(t, c.Hosts[0].Restart())
+	_, err := fleettest.Ask[any](t.Context(), c.Client, "print", "word", "--hit", c.firstHitOnReturn())
+	knownbug.Expect(t, "full-disk-loses-captures-binary", err)
 }
 
 func TestAnEmptyDatabasePrunesNoBuild(t *testing.T) {

@@ -26,6 +26,7 @@ const spareBytes = 1 << 30
 
 // A Keeper is safe for concurrent use.
 type Keeper struct {
+	dir     string
 	store   *builds.Store
 	members *members.Table
 	changed func()
@@ -47,7 +48,7 @@ type copying struct {
 
 // Open takes up the copies in a folder. It calls changed when Kept has, and needed for the builds that stored hits need.
 func Open(dir string, members *members.Table, changed func(), needed func() ([]string, error)) *Keeper {
-	k := &Keeper{store: builds.Open(dir), members: members, changed: changed, needed: needed}
+	k := &Keeper{dir: dir, store: builds.Open(dir), members: members, changed: changed, needed: needed}
 	k.list()
 	return k
 }

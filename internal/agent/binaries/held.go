@@ -3,6 +3,7 @@ package binaries
 import (
 	"context"
 	"io"
+	"syscall"
 	"time"
 
 	"lull.example/lull/internal/base/rpc"
@@ -11,8 +12,14 @@ import (
 	"lull.example/lull/internal/target"
 )
 
-// copyAgain is long, since each attempt takes the last room of a full disk for a moment.
-const copyAgain = 10 * time.Minute
+// A copy that fails though there seems to be room is tried ever less often.
+const firstCopyPause, longestCopyPause = time.Second, 10 * time.Minute
+
+// lacksRoom spares a full disk an attempt, which would take its last room for a moment.
+func (k *Keeper) lacksRoom(binary *pinned) bool {
+	var disk syscall.Statfs_t
+	return syscall.Statfs(k.dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < uint64(binary.was.Size())
+}
 
 // hold keeps a binary open until the disk takes a copy. It reports false if the file is of no use.
 func (k *Keeper) hold(id target.BuildID, binary *pinned) bool {
@@ -23,8 +30,11 @@ func (k *Keeper) hold(id target.BuildID, binary *pinned) bool {
 	k.list()
 	go func() {
 		defer binary.Close()
-		for binary.check() == nil {
-			time.Sleep(copyAgain)
+		for pause := firstCopyPause; binary.check() == nil; {
+			if time.Sleep(pause); k.lacksRoom(binary) {
+				continue
+			}
+			pause = min(2*pause, longestCopyPause)
 			if _, err := binary.Seek(0, io.SeekStart); err != nil || k.copy(context.Background(), id, *binary) == nil {
 				break
 			}

@@ -53,3 +53,18 @@ func TestAHostThatWasJustLostDelaysNoOthersShare(t *testing.T) {
 	})
 	knownbug.Expect(t, "lost-host-leaves-counted-hit-unread", showed)
 }
+
+// A pass that waits for a reader has no place in a counter yet, so each agent that finds it on a disk gives it one.
+func TestAMissThatComesTwiceIsCountedOnce(t *testing.T) {
+	f := newFleet(t, "== 3", 0)
+	f.report("a", hitcount.Report{Epoch: 10, Wanted: 1}, passAt(1, 1))
+	f.report("b", hitcount.Report{Epoch: 20, Wanted: 1}, passAt(1, 1))
+	f.report("a", hitcount.Report{Epoch: 10, Decided: 1, Limit: 1, Wanted: 3}, passAt(2, 2), passAt(3, 3))
+	var showed error
+	if hits := f.listed(); len(hits) != 1 {
+		t.Errorf("the hits are %+v", hits)
+	} else if hits[0].ID != "3" {
+		showed = fmt.Errorf("pass %s was counted third", hits[0].ID)
+	}
+	knownbug.Expect(t, "waiting-pass-counted-twice", showed)
+}
