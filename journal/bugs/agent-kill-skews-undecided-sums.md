@@ -4,6 +4,6 @@ Found by a model tester of disk and network faults. After tens of kills, "148 un
 
 **Cause.** The sums are saved up to 100 ms after a pass, and apart from its record. A kill between the two writes loses the count, or has the next agent count the pass again.
 
-**Not tried.** Saving at once would still leave two writes. A fix must work out the sums from the listed passes.
+**Tried.** Saving each count at once still leaves two writes. Under tens of kills, 400 passes then summed to 400, 401 and 402. It would also cost a write for each pass. A fix must work out the sums from the listed passes.
 
 **Test.** `TestAnUndecidedPassStaysInItsSumThroughAKill` in internal/agent/losses expects the lost count.

@@ -8,4 +8,5 @@ Found by a model tester of hits under faults.
 - **Decision.** Stops, snapshots and `error --times` do not ask, since their threads would wait for a dead host. Far from a hit nothing is asked either, or a flood would wait for its share.
 - **Cost.** Such passes are listed a round trip later, and 5 s later once for each host that is away. Not measured.
 - **Open.** So those kinds can still pick a later pass, and so can any count once a host has been away for 5 s. The earlier pass is known only to that host, and a parked thread cannot wait for it unnoticed.
+- **Tried.** Asking for those kinds too mends the test below. It was dropped without a run on real processes: every snapshot's thread would wait for each host of its group, and up to 5 s for a stalled one.
 - **Test.** `TestAPassWaitsForAHostWhoseAgentIsAway`, `TestAHitNamesAHostOfItsGroupThatDidNotAnswer`, and `TestAStopGoesToTheEarlierPassOfAHostWhoseAgentIsAway`, which is expected to fail.

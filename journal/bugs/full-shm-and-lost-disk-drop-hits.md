@@ -1,9 +1,11 @@
-# Hits are dropped if a host loses its disk while `/dev/shm` is full
+# Hits were dropped if a host lost its disk while `/dev/shm` was full
 
-Found by a model tester of disk and network faults. This is what is left of [full-shm-drops-waiting-hits](full-shm-drops-waiting-hits.md).
+Found by a model tester of disk and network faults. This is what was left of [full-shm-drops-waiting-hits](full-shm-drops-waiting-hits.md).
 
-**Cause.** Neither the disk nor the run folder has the orders. The next agent reads the rings before it has joined, and takes hits of unknown breakpoints for another fleet's.
+**Cause.** Neither the disk nor the run folder had the orders. The next agent read the rings before it had joined, took their hits for another fleet's, and disarmed its members.
 
-**Tried.** Repeating the write helps only once there is room. A fix must leave such hits in their rings until the agent has joined, and yet release their threads.
+**Fix.** A failed write renames the run folder's last copy, and gives it the time of the orders that it lacks. Neither takes room. An agent whose disk is older than that leaves the rings and the traps alone until it has joined.
 
-**Test.** `TestOrdersReachTheRunFolderOnceItHasRoom` in internal/agent/orders expects the failure.
+**Cost.** Until then its members fare as with no agent, so most of their hits are unread.
+
+**Test.** `TestHitsOutliveADiskThatIsLostWhileTheRunFolderIsFull` in e2e/sharing, and `TestAnAgentKnowsWhetherItsDiskHasWhatTheRunFolderRefused` in internal/agent/orders.

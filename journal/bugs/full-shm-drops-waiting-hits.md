@@ -6,6 +6,6 @@ Found by a model tester of disk and network faults. One hit of ten was listed, w
 
 **Fix.** That write is repeated every 250 ms until it succeeds.
 
-**Left.** [The two faults at once](full-shm-and-lost-disk-drop-hits.md).
+[The two faults at once](full-shm-and-lost-disk-drop-hits.md) needed a fix of their own.
 
 **Test.** `TestOrdersReachTheRunFolderOnceItHasRoom` in internal/agent/orders.

@@ -1,9 +1,11 @@
-# For 16 s after a host's TCP is dropped, `lull hits` looks whole
+# For 16 s after a host's TCP was dropped, `lull hits` looked whole
 
 Found by a model tester of disk and network faults. Nine seconds after three hits it said "No hits yet", with no note.
 
 **Cause.** A session stands until it has been silent for 15 s, and the clock's datagrams still come.
 
-**Not tried.** A shorter limit would only narrow the gap, and would end the sessions of busy hosts. A fix must have the list ask each host, or have the datagrams say that hits wait.
+**Fix.** A list first asks each host to call the coordinator back, and names those that have not within a second. Lists share an answer for a second, and 4 ms more for each host. So a cut can go unnamed for that long.
 
-**Test.** `TestAHostIsNamedAsSoonAsItsCallsAreCut` in e2e/sharing expects the failure.
+**Cost.** A list takes two more round trips to the farthest host, or a second while one is cut off so. While anyone lists hits, the coordinator makes up to 250 such calls a second. Following the list costs nothing more. The protocol has two new calls.
+
+**Test.** `TestAHostIsNamedAsSoonAsItsCallsAreCut` in e2e/sharing.

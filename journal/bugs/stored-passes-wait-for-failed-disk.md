@@ -1,6 +1,6 @@
 # Passes that wait on a disk stay there while it is stalled or full
 
-Found by a model tester of disk and network faults. This is what is left of [stalled-host-disk-hides-logpoints](stalled-host-disk-hides-logpoints.md) and [full-disk-jams-waiting-passes](full-disk-jams-waiting-passes.md). The passes are listed once the disk works.
+Found by a model tester of disk and network faults. This is what is left of [stalled-host-disk-hides-logpoints](stalled-host-disk-hides-logpoints.md) and [full-disk-jams-waiting-passes](full-disk-jams-waiting-passes.md). The passes are listed once the disk works, and [a list names their host](first-list-lacks-logpoints.md) until then.
 
 **Cause.** A stored pass leaves its queue by a write. `Outbox.Move` waits for a stalled one, and later passes that need a reader wait behind it. `JudgeOldest`, for passes that await their numbers, has no way round a full disk either.
 
