@@ -65,16 +65,16 @@ func TestPassesThatALateAgentFindsTogetherAreNumberedByTime(t *testing.T) {
 	c := countersOn(t, 1)
 	_, second := c.launch(c.Hosts[0], "second", counterProgram())
 	c.addresses = append(c.addresses, second)
-	agent := rig.Must(c.Hosts[0].AgentPID(t.Context()))
 	const reads = `word+"." != "."`
 	for i, flags := range [][]string{{"--capture", "--if", reads}, {"--log", "{word}", "--if", reads}, {"--capture", "--mine"}, {"--log", "{word}", "--mine"}} {
 		id := fmt.Sprint(i + 1)
 		c.Admin.Do(append([]string{"break", "counter", "main.serve", "--hit-count", "% 3"}, flags...)...)
-		rig.Halt(t, agent)
+		agent, watchdog := rig.Must(c.Hosts[0].AgentPID(t.Context())), c.Hosts[0].Pid
+		signal(t, syscall.SIGSTOP, watchdog, agent) // or else the watchdog would replace it
 		for n := range 9 {
 			<-c.send(1-n%2, "word", "admin")
 		}
-		rig.Check(t, syscall.Kill(agent, syscall.SIGCONT))
+		signal(t, syscall.SIGCONT, agent, watchdog)
 		var got []string
 		for _, hit := range awaitHits(c.Admin, 3, "--breakpoint", id) {
 			_, place, _ := strings.Cut(hit.ID, "-")
