@@ -16,6 +16,10 @@ Open. Found by a model tester of values, expressions and steps.
 
 It was not kept. Runaway recursions are far commoner than sound ones of that depth, and under a memory limit they would be killed with no trace. It would also override `debug.SetMaxStack`.
 
+Raising only the default was built next, so that `debug.SetMaxStack` still holds. A parser whose frame grows from 48 bytes to 160 then returned from 6 million calls, at 2.0 GB against a plain build's 0.8.
+But a runaway took 4.25 GB against 1.1, `SetMaxStack` returned 4,000,000,000, and a program that sets its own limit overflowed as early as before.
+Nor can the default follow the frames any further: the runtime counts a stack's size in 32 bits, so four times is the most. It was not kept either.
+
 **Why no fix keeps both promises.** Take a function with a context, which reads k words of input into variables, has done with them, and calls itself. A plain build needs no room for them.
 lull promises those variables in every caller, and input cannot be worked out again, so d calls need 8kd more bytes: on the stack, or elsewhere. With any limit on memory, some depth then fits the plain build alone.
 No fixed factor covers every k. Only keeping fewer variables would, and that takes them from every parser and tree walk, at any depth.

@@ -163,6 +163,24 @@ func (im *Image) HideUnlessOne(addr, size uint64, why error) {
 	im.holes = append(im.holes, hole{addr, addr + size, why, true})
 }
 
+// Reveal undoes the hiding of a range for one reason.
+func (im *Image) Reveal(addr, size uint64, why error) {
+	var left []hole
+	for _, h := range im.holes {
+		if !errors.Is(h.why, why) || h.end <= addr || addr+size <= h.start {
+			left = append(left, h)
+			continue
+		}
+		if h.start < addr {
+			left = append(left, hole{h.start, addr, h.why, false})
+		}
+		if addr+size < h.end {
+			left = append(left, hole{addr + size, h.end, h.why, false})
+		}
+	}
+	im.holes = left
+}
+
 // Unsettle notes a range that can be read, but is only inferred to be as the source has it.
 func (im *Image) Unsettle(addr, size uint64) {
 	im.unsettled = append(im.unsettled, image.Range{Addr: addr, Size: size})

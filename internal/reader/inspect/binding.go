@@ -1,6 +1,8 @@
 package inspect
 
 import (
+	"go/types"
+
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/reader/machine"
@@ -63,6 +65,12 @@ func (b *binding) why() error {
 		return errNotAssigned
 	}
 	return errOptimised
+}
+
+// isIsolated reports whether a variable, which has a type, is a plain number or string to which nothing points.
+func (b *binding) isIsolated(typ types.Type) bool {
+	_, isBasic := typ.(*types.Basic)
+	return isBasic && !b.Escaped && !b.Captured && b.Source != nil && !b.Source.Opaque && len(b.Source.Paths) == 0
 }
 
 func (f *frame) address(c machine.Cell) uint64 { return f.CFA + uint64(c.At) }

@@ -8,6 +8,7 @@ import (
 	"lull.example/lull/internal/reader/machine"
 	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/reader/stack"
+	"lull.example/lull/internal/reader/symbols"
 	"lull.example/lull/internal/reader/variables"
 )
 
@@ -47,8 +48,9 @@ func (p *Process) newScope(s *tables, frames ...stack.Frame) *scope {
 func (st *still) framesAroundLoop(depth int) (around []stack.Frame) {
 	whole, _ := st.stacks.Unwind(st.at, MaxFrames)
 	body := st.frames[depth]
+	callers := whole.Frames[min(depth+1, len(whole.Frames)):]
 	parent, calls := variables.LoopOwner(body.Func.Name), 0
-	candidates := slices.DeleteFunc(whole.Frames[min(depth+1, len(whole.Frames)):], func(f stack.Frame) bool {
+	candidates := slices.DeleteFunc(slices.Clone(callers), func(f stack.Frame) bool {
 		return f.Func == nil || variables.LoopOwner(f.Func.Name) != parent
 	})
 	for _, f := range candidates {
@@ -57,14 +59,56 @@ func (st *still) framesAroundLoop(depth int) (around []stack.Frame) {
 		}
 	}
 	for _, f := range candidates {
-		if calls != 1 && !st.madeClosureOf(f, body) {
+		if isOwn := st.madeClosureOf(f, body); !isOwn && calls != 1 {
 			continue
+		} else if !isOwn && st.isForeign(body, f) {
+			return nil
 		}
 		if body, around = f, append(around, f); f.Func.Name == parent {
 			return around
 		}
 	}
-	return nil
+	if len(whole.Frames) > MaxFrames { // a recursion may have the body's own call further up
+		return nil
+	}
+	return st.framesAroundCopy(st.frames[depth], callers)
+}
+
+// isForeign reports whether a body is that of another goroutine's loop, given that a frame is not known to have made its closure.
+// Only unoptimised code keeps the closure's address, and only once it is past the loop's line.
+func (st *still) isForeign(body, f stack.Frame) bool {
+	hasAddress := body.Line != body.Func.DeclLine() && st.pointersNamed(body, ".closureptr") != nil
+	return !isAtLoop(f, body) || hasAddress && !st.hasClosureInFrame(f, body)
+}
+
+// hasClosureInFrame reports whether a body's closure cannot escape the code of a frame, so that it runs only below a frame of that code.
+func (st *still) hasClosureInFrame(f, body stack.Frame) bool {
+	return !body.Inlined() && st.places.Machine.Code(f.Compiled).HasClosureInFrame(body.Func.Entry)
+}
+
+// framesAroundCopy serves a body that was copied when the code around it was inlined. Its name then
+// begins with those of the callers, so the frames around it are found by their lines.
+func (st *still) framesAroundCopy(body stack.Frame, callers []stack.Frame) (around []stack.Frame) {
+	for places.IsLoopBody(body.Func) {
+		isAround := func(f stack.Frame) bool {
+			return f.Func != nil && isAtLoop(f, body) && mayBeWrittenIn(body.Func, f.Func) && (st.madeClosureOf(f, body) || st.hasClosureInFrame(f, body))
+		}
+		i := slices.IndexFunc(callers, isAround)
+		if i < 0 || slices.ContainsFunc(callers[i+1:], isAround) {
+			return nil
+		}
+		body, around, callers = callers[i], append(around, callers[i]), callers[i+1:]
+	}
+	return around
+}
+
+// isAtLoop reports whether a frame is on the line of a body's loop, as the one around it is while the body runs.
+func isAtLoop(f, body stack.Frame) bool { return f.File == body.File && f.Line == body.Func.DeclLine() }
+
+// mayBeWrittenIn tells the function that has a loop from a literal on the loop's line: a body's name ends with that of the first.
+func mayBeWrittenIn(body, outer *symbols.Func) bool {
+	baseOf := func(fn *symbols.Func) string { return symbols.BaseName(variables.LoopOwner(fn.Name)) }
+	return baseOf(body) == baseOf(outer)
 }
 
 // madeClosureOf reports whether a frame is known to be the one whose loop a body belongs to.

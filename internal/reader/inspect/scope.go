@@ -255,6 +255,9 @@ func (s *scope) place(b *binding, typ types.Type) expr.Value {
 		return im.At(typ, s.mem.ToProcess(b.frame.Closure())+uint64(b.InClosure))
 	}
 	if addr, ok := b.inOneSlot(); ok && !b.Escaped {
+		if !b.Inferred && b.isIsolated(typ) { // only stores to the parts of one object are merged
+			im.Reveal(addr, im.Size(typ), errMerged)
+		}
 		return im.At(typ, addr)
 	}
 	const maxInPieces = 1 << 10 // far more than the registers hold

@@ -99,8 +99,7 @@ func (f *frameNames) find(name string) *expr.Variable {
 			v.Private = f.privateSlots(at)
 		}
 		v.Type, v.Value = f.typeOf(at), func() (expr.Value, error) { return f.valueOf(at), nil }
-		_, isBasic := v.Type.(*types.Basic)
-		v.Isolated = isBasic && !at.Escaped && !at.Captured && at.Source != nil && !at.Source.Opaque && len(at.Source.Paths) == 0
+		v.Isolated = at.isIsolated(v.Type)
 	}
 	return v
 }
