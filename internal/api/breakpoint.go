@@ -16,6 +16,7 @@ type BreakpointSpec struct {
 	Condition string `json:"condition,omitempty"`
 	// If the location has the full path of a file that the client has, InModule is that
 	// file's import path and OwnCopy identifies the statement on that line of it.
+	// A path from the client's folder has only the first, and a line of a frame's file only the second.
 	InModule string `json:"in_module,omitempty"`
 	OwnCopy  string `json:"own_copy,omitempty"`
 	// HitCondition tests the fleet-wide count: "5", "== 5", ">= 5", "< 5", "% 5" and so on.

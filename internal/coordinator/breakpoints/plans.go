@@ -123,11 +123,24 @@ func haveAllDisconnected(ctx context.Context, members []hosts.Resident) bool {
 }
 
 // Resolve settles where a breakpoint goes, and fails if it fits no member. With no member it changes nothing.
-func (c *Service) Resolve(ctx context.Context, intent *hostapi.Intent) (err error) {
+func (c *Service) Resolve(ctx context.Context, intent *hostapi.Intent) error {
+	return c.ResolveFrom(ctx, intent, nil)
+}
+
+// ResolveFrom is Resolve for a user who is at a hit, which may be nil. Where builds differ, a line's number is that of the hit's build.
+func (c *Service) ResolveFrom(ctx context.Context, intent *hostapi.Intent, hit *api.Hit) (err error) {
 	trials := c.tryBuilds(ctx, *intent)
+	var stopped []hosts.Resident
+	if hit != nil {
+		stopped = c.Hosts.Residents(func(p api.Process) bool { return p.Name == hit.Process })
+	}
 	var statements []string
 	for _, t := range trials {
-		statements = append(statements, t.Statement)
+		if len(stopped) > 0 && t.process.Build == stopped[0].Build {
+			statements = slices.Insert(statements, 0, t.Statement)
+		} else {
+			statements = append(statements, t.Statement)
+		}
 	}
 	if intent.Statement, err = source.Agree(intent.BreakpointSpec, statements...); err != nil {
 		return rpc.Errorf(rpc.Invalid, "%v", err)

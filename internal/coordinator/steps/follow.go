@@ -54,7 +54,7 @@ func (c *Service) courseOf(ctx context.Context, request api.StepRequest) (hostap
 	if err := breakpoints.CheckSpec(intent.BreakpointSpec); err != nil {
 		return course, err
 	}
-	err := c.Breakpoints.Resolve(ctx, &intent)
+	err := c.Breakpoints.ResolveFrom(ctx, &intent, c.Floor.State().Hit)
 	course.Until = intent.Goal()
 	return course, err
 }

@@ -52,16 +52,28 @@ func SourceNear(ctx context.Context, c *rpc.Client, frame api.Frame, path string
 	return remote, nil
 }
 
-// Locate adds what this machine knows of a breakpoint's file, if the location has its full path.
+// StatementOf identifies the statement on a line of a frame's file, since other builds may have another there. It is empty without the text that was built.
+func StatementOf(ctx context.Context, c *rpc.Client, frame api.Frame, line int) string {
+	built, err := Source(ctx, c, frame)
+	if err != nil || api.SourceSum(built.Text) != frame.SourceSum {
+		return ""
+	}
+	return source.StatementIn(built.Text, line)
+}
+
+// Locate adds what this machine knows of a breakpoint's file, if the location has its full path, or its path from here by way of a folder.
 func Locate(spec *api.BreakpointSpec) {
 	colon := strings.LastIndexByte(spec.Location, ':')
 	file := filepath.FromSlash(spec.Location[:max(0, colon)])
 	line, err := strconv.Atoi(spec.Location[colon+1:])
-	if err != nil || !filepath.IsAbs(file) || !IsSource(file) {
+	if err != nil || file == filepath.Base(file) || !IsSource(file) {
 		return
 	}
-	if text, err := os.ReadFile(file); err == nil {
+	if text, err := os.ReadFile(file); err == nil && filepath.IsAbs(file) {
 		spec.OwnCopy = source.StatementIn(string(text), line)
+	}
+	if file, err = filepath.Abs(file); err != nil {
+		return
 	}
 	if root, module := enclosingModule(filepath.Dir(file)); module != "" && module != "std" {
 		spec.InModule = module + filepath.ToSlash(strings.TrimPrefix(file, root))

@@ -119,6 +119,11 @@ func (a *adapter) builtSource(ctx context.Context, file api.SourceRequest, local
 
 // localCopy returns the editor's file that fits the build, or else the likeliest.
 func (a *adapter) localCopy(ctx context.Context, file api.SourceRequest) (string, bool) {
+	if file.Sum != "" {
+		if same := a.paths.WithSum(file.File, file.Sum); same != "" {
+			return same, true
+		}
+	}
 	found := a.paths.ToEditor(file.File)
 	if len(found) == 0 {
 		return "", false

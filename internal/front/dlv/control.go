@@ -255,7 +255,7 @@ func (s *session) arrive(ctx context.Context, fleet api.FleetState) (state, erro
 	}
 	s.fleet.Shows(hit)
 	s.lastStoppedBy = hit.Breakpoint
-	t := s.threadAt(*hit)
+	t := s.threadAt(*hit, s.sumOf(ctx, *hit))
 	for _, result := range hit.Returned {
 		t.ReturnValues = append(t.ReturnValues, asLine(result))
 	}
@@ -272,9 +272,22 @@ func (s *session) arrive(ctx context.Context, fleet api.FleetState) (state, erro
 	return s.state(), nil
 }
 
-func (s *session) threadAt(hit api.Hit) thread {
-	t := thread{ID: threadID, GoroutineID: hit.Goroutine, location: s.locationOf(api.Frame{File: hit.File, Line: hit.Line, Function: hit.Function})}
-	if b := s.breakpointOf(hit); b != nil && slices.Contains(s.paths.ToEditor(hit.File), b.File) { // a hit has no sum to go by
+// sumOf returns that of a hit's file, if the user's copy is in another folder and the build tells.
+func (s *session) sumOf(ctx context.Context, hit api.Hit) string {
+	if s.localPath(hit.File) == hit.File {
+		return ""
+	}
+	built, err := api.GetSource.Call(ctx, s.rpc, api.SourceRequest{Hit: hit.ID, Process: hit.Process, File: hit.File, MarksOnly: true})
+	if err != nil {
+		return ""
+	}
+	return built.Marks.Sum
+}
+
+// threadAt takes the sum of the hit's file, which may be empty.
+func (s *session) threadAt(hit api.Hit, sum string) thread {
+	t := thread{ID: threadID, GoroutineID: hit.Goroutine, location: s.locationOf(api.Frame{File: hit.File, Line: hit.Line, Function: hit.Function, SourceSum: sum})}
+	if b := s.breakpointOf(hit); sum == "" && b != nil && slices.Contains(s.paths.ToEditor(hit.File), b.File) {
 		t.File = b.File
 	}
 	return t
@@ -289,7 +302,7 @@ func (s *session) traced(b *breakpoint, hit api.Hit) state {
 	} else if hit.Note != "" || hit.Warning != "" {
 		s.Log.Hit(hit)
 	}
-	t := s.threadAt(hit)
+	t := s.threadAt(hit, "")
 	t.Breakpoint = new(b.breakpointView)
 	t.BreakpointInfo = object{"variables": []variable{asLine(message)}}
 	return stateAt(t)

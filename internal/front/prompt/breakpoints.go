@@ -75,6 +75,7 @@ func (p *prompt) place(ctx context.Context, words []string, spec *api.Breakpoint
 			spec.Group = frame.Group
 		}
 		spec.Location = frame.File + ":" + strconv.Itoa(line)
+		spec.OwnCopy = client.StatementOf(ctx, p.rpc, frame, line)
 	} else {
 		client.Locate(spec)
 	}

@@ -108,10 +108,10 @@ func (b *Build) findFile(name string, pin source.Pin) (string, error) {
 			(inModule == "" || !hasPathSuffix(bare, inModule))
 	})
 	if len(matches) == 0 {
-		matches = b.builtElsewhere(name, inModule, namesakes)
+		matches = b.builtElsewhere(name, pin, namesakes)
 	}
 	for _, file := range matches { // a later build, or a plugin, may have brought a namesake
-		if slices.ContainsFunc(pin.Statements, func(known source.Statement) bool { return known.File == b.lastingName(file) }) {
+		if b.isPinned(file, pin) {
 			return file, nil
 		}
 	}
@@ -124,16 +124,22 @@ func (b *Build) findFile(name string, pin source.Pin) (string, error) {
 	return "", source.Ambiguous(name, matches, "give more of its path")
 }
 
-// builtElsewhere matches a path from another checkout, such as an editor'b.
-func (b *Build) builtElsewhere(name, inModule string, files []string) (matches []string) {
+// isPinned reports whether a location has meant a file before.
+func (b *Build) isPinned(file string, pin source.Pin) bool {
+	return slices.ContainsFunc(pin.Statements, func(known source.Statement) bool { return known.File == b.lastingName(file) })
+}
+
+// builtElsewhere matches a path from another checkout, such as an editor's.
+func (b *Build) builtElsewhere(name string, pin source.Pin, files []string) (matches []string) {
 	longest := 0
 	for _, file := range files {
 		fixed := b.fixedPart(file)
 		if !hasPathSuffix(name, fixed) || len(fixed) < longest {
 			continue
 		}
-		// Many modules have a main.go, and the user's is known to be in another.
-		if inModule != "" && b.importName(file) == b.file.Info.Main.Path+"/"+fixed {
+		// Many modules have a main.go. The user's is known to be in another, or a short path has a folder that this one lacks.
+		isOther := pin.InModule != "" || !isFullPath(name) && !b.isPinned(file, pin)
+		if isOther && b.importName(file) == b.file.Info.Main.Path+"/"+fixed {
 			continue
 		}
 		if len(fixed) > longest {
