@@ -8,8 +8,8 @@ And a binary that could not be fetched gave the same error code as a process tha
 
 **Fix.** The coordinator notes whether a host has seen each process end. If none has, the gap is `unknown`. When a reader finds nothing of a listed process, its agent is asked.
 
-**Cost.** A dead caller on a forgotten host is `unknown`. So it is with `--unreachable-is-gone`, or if its host reboots to a new address.
+**Cost.** A dead caller on a forgotten host is `unknown`. So it is with `--unreachable-is-gone`, or if its host reboots to a new address or machine id.
 
-**Left.** Another machine with the same name, address and home passes for a reboot.
+**Left.** Another machine with the same name, address, home and machine id passes for a reboot. Nothing tells those apart.
 
 **Tests.** `TestOnlyADeadCallerHasCrashed` in e2e/sharing, and `TestAProcessHasEndedOnlyIfItsHostCanTell` in internal/coordinator/hosts. No test shows the binary's case, which needs a fetch to fail while the session lasts.

@@ -34,6 +34,7 @@ type Link struct {
 	Ctx        context.Context   // ends with the session
 
 	address   netip.AddrPort
+	machineID string // which outlasts a reboot
 	session   string
 	cancel    context.CancelFunc
 	version   atomic.Uint64                                    // of the orders that the agent has applied
@@ -56,8 +57,9 @@ type Link struct {
 func NewLink(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) *Link {
 	l := &Link{
 		PID: request.PID, Site: request.Site, Memory: request.Memory, Advertised: request.Advertised, Backups: request.Backups, address: address, session: request.Session,
-		Client:  rpc.NewClient(address.String(), request.Fingerprint, request.Session),
-		Contact: readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)},
+		machineID: request.Boot.Machine,
+		Client:    rpc.NewClient(address.String(), request.Fingerprint, request.Session),
+		Contact:   readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)},
 	}
 	l.intents.Store(&request.Orders.Intents)
 	l.returned.Store(new(time.Now()))

@@ -72,7 +72,7 @@ func wouldList(old, link *Link, inventory hostapi.Inventory, process api.Process
 		return !slices.ContainsFunc(inventory.Processes, func(p api.Process) bool { return p.PID == process.PID && p.Build == "" })
 	}
 	// Only a reboot has ended it. Another machine or home has merely taken the host's name.
-	return link.Site.Home == old.Site.Home && link.address.Addr() == old.address.Addr()
+	return link.Site.Home == old.Site.Home && link.address.Addr() == old.address.Addr() && link.machineID == old.machineID
 }
 
 func always(api.Process) bool { return true }

@@ -10,8 +10,9 @@ import (
 
 func TestAProcessHasEndedOnlyIfItsHostCanTell(t *testing.T) {
 	process := api.Process{Name: "caller", PID: 7, Incarnation: 1, Build: "b"}
+	machineIDs := map[string]string{"a": "first", "b": "first", "c": "second"}
 	join := func(table *Table, id int, address string, site hostapi.Site, processes ...api.Process) *Link {
-		link := NewLink(t.Context(), hostapi.JoinRequest{Site: site}, netip.MustParseAddrPort(address))
+		link := NewLink(t.Context(), hostapi.JoinRequest{Site: site, Boot: hostapi.Boot{Machine: machineIDs[site.Machine]}}, netip.MustParseAddrPort(address))
 		link.ID = id
 		table.Add(link, hostapi.Inventory{Processes: processes})
 		return link
@@ -29,6 +30,7 @@ func TestAProcessHasEndedOnlyIfItsHostCanTell(t *testing.T) {
 		"forgotten":       {func(h *Table, _ *Link) { h.Remove(1) }, "lost"},
 		"no record":       {func(h *Table, _ *Link) { join(h, 1, address, site, api.Process{PID: 7, Incarnation: 2}) }, "lost"},
 		"another machine": {func(h *Table, _ *Link) { join(h, 1, elsewhere, rebooted) }, "lost"},
+		"its address":     {func(h *Table, _ *Link) { join(h, 1, address, hostapi.Site{Machine: "c", Home: "/h"}) }, "lost"},
 		"another home":    {func(h *Table, _ *Link) { join(h, 1, address, hostapi.Site{Machine: "a", Home: "/other"}) }, "lost"},
 		"renamed":         {func(h *Table, _ *Link) { join(h, 2, address, site, process); h.Remove(1) }, "living"},
 	} {
