@@ -7,4 +7,7 @@ The upgrade's hook was a second manager of the coordinators' `updateStrategy`, s
 
 **Fix.** The chart sets the alias too, and the hook gives up its field.
 
+**Left.** From the fifth release, `helm rollback` to a revision of the sixth fails on `rollingUpdate`, with new agents and old coordinators. A model tester of the operator's tools found that. Nothing is lost, and `helm upgrade` mends it.
+A rollback replays a stored revision, which has the hook that removes that field only if it was itself the upgrade. No fix was tried, and no test shows it.
+
 **Test.** `TestARollbackBringsRollingUpdatesBack` and `TestARollbackTakesTheAgentsAccountAway` in internal/kube/install.
