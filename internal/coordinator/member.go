@@ -185,6 +185,7 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 		CheckRoom:  m.checkRoom,
 		Hosts:      m.countHosts,
 		IsPaused:   m.needsTerm,
+		MissingEra: restore.MissingEra,
 	})
 	m.front.member, m.front.isIssued, m.front.toLeader = m.Member, m.isIssued, rpc.NewTransport(peer.Coordinator)
 	return err

@@ -1,9 +1,11 @@
-# Coordinators lost before a restore by the fifth release can depose the restored fleet
+# Coordinators lost before a restore by the fifth release deposed the restored fleet
 
 - **Found by:** a model developer, by reading, after [eras](old-member-forks-restored-fleets-data.md) were added.
-- **How it shows:** The lost members return with their disks, and elect a leader in a higher term. The restored fleet follows it, and loses what it has stored since.
-- **Cause:** That release's `--restore` and `--alone` began no era, so both histories have the first.
-- **Fix, for a coordinator that is still alone:** It begins the era at its first start with this release, or, if it has a ticket, [once a host has vouched for its disk](old-disk-invents-era.md).
-- **Open, once others have joined it:** A member with an era refuses the calls of those with none, so the upgrade could not go one at a time, and neither could going back. A call from the fifth release does not say which history it is from. Refusing addresses outside the configuration would bring back [another bug](no-leader-after-coordinator-joins.md). Neither was built. The changelog has the step that avoids it.
-- **Cost:** None.
-- **Test:** `TestMembersLostBeforeTheFifthReleasesRestoreGiveWay`, and `TestAGroupWithNoEraRefusesAMemberLostBeforeItsRestore`, which is expected to fail.
+- **How it showed:** The lost members returned with their disks, and elected a leader in a higher term. The restored fleet followed it, and lost what it had stored since.
+- **Cause:** That release's `--restore` and `--alone` began no era among coordinators, so both histories had the first.
+- **Fix:** That release did begin an era for hosts, and every member that has joined since has its number. A state with no era of its own now has that one, so the members need not agree on anything.
+  They [still hear](restored-fleet-cannot-roll-back.md) their group's members of the fifth release, so the upgrade goes one at a time. One with an empty disk learns at its gate who those are.
+  A lone coordinator's era counts as unproven until it has stored one, at its first start or [once a host has vouched for its disk](old-disk-invents-era.md).
+- **Checked** with the fifth release's own program: `--alone`, two joins, the upgrade, and the return of the lost two with either release. Both lost the fleet's data before the fix, and neither after it.
+- **Left:** Nothing protects a coordinator until it is upgraded, and lost members that still run the fifth release do not give way. So the changelog still says to empty their homes.
+- **Tests:** `TestAGroupWithNoEraRefusesAMemberLostBeforeItsRestore` and the three after it, `TestMembersLostBeforeTheFifthReleasesRestoreGiveWay`, and `TestAMemberLostBeforeTheFifthReleasesRestoreGivesWayToThoseWhoJoinedSince`.

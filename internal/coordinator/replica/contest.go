@@ -29,7 +29,9 @@ func (m *Member) hosts() int {
 }
 
 func (m *Member) isProven() bool {
-	isMarked, err := unproven.Load(m.state.file(), eraKey)
+	isMarked, err := store.Read(m.state.file(), func(tx *store.Tx) bool {
+		return unproven.At(tx, eraKey) || m.era != 0 && Era(tx) == 0 // a missing era has no mark
+	})
 	return err == nil && m.state.position().Index > 0 && (!isMarked || m.Voters() > 1)
 }
 

@@ -77,6 +77,7 @@ func (m *Member) passGate() (verdict, error) {
 	var sayFull sync.Once
 	for polls := 0; m.ctx.Err() == nil; polls++ {
 		v := judge(m.config.Address, heard)
+		m.namedAtGate.Store(&v.members)
 		isMember := slices.Contains(v.members, m.config.Address)
 		if v.passes() && isMember && polls > 0 {
 			m.setAwaited(nil)
@@ -156,7 +157,7 @@ func (m *Member) poll(ctx context.Context, addresses []string) map[string]answer
 		calls.Go(func() {
 			a, err := askStanding.Call(ctx, m.client(address), m.config.Address)
 			switch {
-			case err == nil && (a.Era == m.era || a.Address == "" && slices.Contains(m.expected(), address)): // see refuseStranger
+			case err == nil && (a.Era == m.era || a.Address == "" && m.isOfGroup(address)): // see refuseStranger
 				mu.Lock()
 				defer mu.Unlock()
 				answers[cmp.Or(a.Address, address)] = a

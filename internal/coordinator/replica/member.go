@@ -59,6 +59,8 @@ type Config struct {
 	Hosts func() int
 	// CheckRoom, if set, fails while the disk has no room for what a leader must store.
 	CheckRoom func() error
+	// MissingEra, if set, gives the era of a state that has stored none. It must be the same for all members.
+	MissingEra func(*store.Tx) int64
 	// LogBytes is how much of the log is kept once it has been applied. Zero is the default.
 	LogBytes int
 
@@ -85,6 +87,8 @@ type Member struct {
 	term   atomic.Pointer[Term]
 	// hasCompany says that another has asked to join a lone member.
 	hasCompany atomic.Bool
+	// namedAtGate has the members of the gate's last verdict.
+	namedAtGate atomic.Pointer[[]string]
 
 	mu      sync.Mutex // no other lock is taken under it
 	clients map[route]*rpc.Client
@@ -106,7 +110,7 @@ func Open(config Config) (*Member, error) {
 	m := &Member{Guard: config.Guard, config: config, clients: map[route]*rpc.Client{}, seeds: config.Seeds}
 	m.ctx, m.stop = context.WithCancelCause(context.Background())
 	m.state = &state{member: m, db: config.State}
-	era, err := store.Read(config.State, Era)
+	era, err := store.Read(config.State, m.eraOf)
 	m.era, err = era, cmp.Or(err, m.state.load())
 	if err == nil {
 		err = m.findPlace()

@@ -55,6 +55,7 @@ func Gap(tx *store.Tx) string { return facts.At(tx, gapKey) }
 
 // beginEra stores the orders with which a fleet goes on. It ends the breakpoints that count, since passes are missing from their counts, and returns their ids.
 func beginEra(tx *store.Tx, orders hostapi.Orders, action, gap string) (ended []int) {
+	replica.KeepEra(tx, MissingEra(tx))
 	for _, id := range orders.Intents.IDs() {
 		if orders.Intents.ByID[id].Counts() {
 			ended = append(ended, id)
@@ -72,15 +73,26 @@ func beginEra(tx *store.Tx, orders hostapi.Orders, action, gap string) (ended []
 	return ended
 }
 
-// BeginMissingEra gives a lone coordinator the era that its restore by the fifth release did not begin. Those that were lost before
-// that restore could otherwise depose it. One of several cannot do this, since it would no longer hear the members that are yet to be upgraded.
+// MissingEra returns the era that a restore by the fifth release began for hosts, but not for coordinators. It is 0 for any other state.
+// All who have joined since have the same, and those that were lost before have an earlier one.
+func MissingEra(tx *store.Tx) int64 {
+	if Gap(tx) == "" || facts.At(tx, eraKey) != "" {
+		return 0
+	}
+	return intents.Stored(tx).Commit.Era
+}
+
+// lastEra is the one that a state's next must follow.
+func lastEra(tx *store.Tx) int64 { return max(replica.Era(tx), MissingEra(tx)) }
+
+// BeginMissingEra stores an era for a lone coordinator that the fifth release has restored. Only a stored one can be proven by a host.
 func BeginMissingEra(h home.Home, db *store.DB, hasHost bool) {
 	lacksEra, _ := store.Read(db, func(tx *store.Tx) bool { // the disk reports its own trouble
 		return Gap(tx) != "" && facts.At(tx, eraKey) == "" && replica.Era(tx) == 0 && !replica.NamesOthers(tx)
 	})
 	if _, err := os.Stat(h.CoordinatorLog()); lacksEra && errors.Is(err, fs.ErrNotExist) {
 		_ = db.Update(func(tx *store.Tx) { // on a full disk, at the next start
-			replica.BeginEra(tx, 0)
+			replica.BeginEra(tx, lastEra(tx))
 			if hasHost {
 				replica.MarkProven(tx)
 			}

@@ -51,7 +51,7 @@ func FromBackup(ctx context.Context, h home.Home, present *store.DB, path string
 	if isDone, err := isRestart(h, present, string(id)); isDone || err != nil {
 		return err
 	}
-	era, err := store.Read(present, replica.Era)
+	era, err := store.Read(present, lastEra)
 	if err != nil {
 		return err
 	}
@@ -126,7 +126,7 @@ func unpackFile(from io.Reader, path string, changed time.Time) error {
 	return draft.Commit(path)
 }
 
-func prepare(staged home.Home, id string, taken time.Time, lastEra int64, later hostapi.Orders, migration store.Migration) error {
+func prepare(staged home.Home, id string, taken time.Time, after int64, later hostapi.Orders, migration store.Migration) error {
 	_, keyErr := os.Stat(staged.Identity())
 	_, dbErr := os.Stat(staged.CoordinatorDB())
 	if keyErr != nil || dbErr != nil {
@@ -147,20 +147,20 @@ func prepare(staged home.Home, id string, taken time.Time, lastEra int64, later 
 		}
 	}
 	gap := fmt.Sprintf("the coordinator was restored at %s, so what happened since its backup of %s may be missing", timeText(time.Now()), timeText(taken))
-	return cmp.Or(goOnAlone(db, func(*store.Tx) {}, lastEra, "restore", gap), facts.Save(db, backupKey, id))
+	return cmp.Or(goOnAlone(db, func(*store.Tx) {}, after, "restore", gap), facts.Save(db, backupKey, id))
 }
 
 var errBlank = errors.New("the database is empty or damaged")
 
 // goOnAlone begins an era, in the same transaction as catchUp.
-func goOnAlone(db *store.DB, catchUp func(*store.Tx), lastEra int64, action, gap string) error {
+func goOnAlone(db *store.DB, catchUp func(*store.Tx), after int64, action, gap string) error {
 	orders, err := store.Read(db, intents.Stored)
 	if err != nil || orders.Fleet == "" {
 		return cmp.Or(err, errBlank)
 	}
 	return db.Update(func(tx *store.Tx) {
 		catchUp(tx)
-		replica.Detach(tx, lastEra)
+		replica.Detach(tx, max(after, lastEra(tx)))
 		roster.NoteRestored(tx, intents.Stored(tx).Roster)
 		beginEra(tx, intents.Stored(tx), action, gap)
 	})
