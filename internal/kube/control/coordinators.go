@@ -65,11 +65,15 @@ func toReplace(sets []apps.StatefulSet, pods []core.Pod, nodes map[string]*core.
 		pod := coordinatorPod{Pod: pods[at]}
 		pod.outdated = pod.Labels[apps.StatefulSetRevisionLabel] != set.Status.UpdateRevision
 		pod.waiting = !isReady(&pod.Pod) && now.Sub(pod.CreationTimestamp.Time) > joinTime
-		pod.homeless = usesLabels && slices.ContainsFunc(pod.Spec.Volumes, func(v core.Volume) bool { return v.HostPath != nil })
+		usesNodesDisk := slices.ContainsFunc(pod.Spec.Volumes, func(v core.Volume) bool { return v.HostPath != nil })
+		pod.homeless = usesLabels && usesNodesDisk
 		for _, node := range nodes {
 			if hasHome(node, &pod.Pod) {
 				pod.homeless, pod.away, pod.cordoned = false, node.Name != pod.Spec.NodeName, node.Spec.Unschedulable
 			}
+		}
+		if node := nodes[pod.Spec.NodeName]; len(sets) == 1 && usesNodesDisk && !pod.away && node != nil && node.Spec.Unschedulable {
+			return nil // its next pod would start on another node, without the only copy
 		}
 		all = append(all, pod)
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,12 +11,12 @@ import (
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/kube"
 )
 
 // Each case describes the pods a, b and c, and names those that may be deleted.
 func TestCoordinatorsAreReplacedOnlyWhileTheStateIsSafe(t *testing.T) {
-	now := time.Now()
 	for fleet, want := range map[string]string{
 		"ready, ready, ready":                              "",
 		"old ready, old ready, old ready":                  "a",
@@ -33,41 +34,60 @@ func TestCoordinatorsAreReplacedOnlyWhileTheStateIsSafe(t *testing.T) {
 		"away young, away young, waits":                    "",
 		"away":                                             "a",
 		"away cordoned":                                    "",
+		"old ready cordoned":                               "", // its next pod would start on another node, with no state
+		"old ready cordoned unlabelled":                    "",
+		"old away cordoned":                                "a",
 		"old ready":                                        "a",
 	} {
-		var sets []apps.StatefulSet
-		var pods []core.Pod
-		nodes := map[string]*core.Node{}
-		for i, traits := range strings.Split(fleet, ",") {
-			name, is := "abc"[i:i+1], func(trait string) bool { return strings.Contains(traits, trait) }
-			set := apps.StatefulSet{ObjectMeta: meta.ObjectMeta{UID: types.UID(name)}}
-			pod := core.Pod{Spec: core.PodSpec{NodeName: name}, ObjectMeta: meta.ObjectMeta{
-				Name: name, Labels: map[string]string{kube.CoordinatorLabel: name}, OwnerReferences: []meta.OwnerReference{{UID: set.UID, Controller: new(true)}},
-			}}
-			pod.Spec.Volumes = []core.Volume{{VolumeSource: core.VolumeSource{HostPath: &core.HostPathVolumeSource{}}}}
-			pod.Status.ContainerStatuses = []core.ContainerStatus{{State: core.ContainerState{Running: &core.ContainerStateRunning{}}}}
-			nodes[name] = &core.Node{ObjectMeta: meta.ObjectMeta{Name: name, Labels: map[string]string{kube.HomeLabel + name: "true"}}, Spec: core.NodeSpec{Unschedulable: is("cordoned")}}
-			for trait, give := range map[string]func(){
-				"old":      func() { set.Status.UpdateRevision = "new" },
-				"ready":    func() { pod.Status.Conditions = []core.PodCondition{{Type: core.PodReady, Status: core.ConditionTrue}} },
-				"deleted":  func() { pod.DeletionTimestamp = &meta.Time{} },
-				"young":    func() { pod.CreationTimestamp = meta.NewTime(now) },
-				"away":     func() { pod.Spec.NodeName = "empty" },
-				"homeless": func() { delete(nodes, name) },
-				"pending":  func() { pod.Status.ContainerStatuses = nil },
-			} {
-				if is(trait) {
-					give()
-				}
-			}
-			sets, pods = append(sets, set), append(pods, pod)
-		}
-		got := ""
-		for _, pod := range toReplace(sets, pods, nodes, now) {
-			got += pod.Name
-		}
-		if got != want {
+		if got := replaced(fleet); got != want {
 			t.Errorf("of %s, it replaces %q and not %q", fleet, got, want)
 		}
 	}
+}
+
+// The first pod of an upgrade from the fifth release has begun on a new node, with an empty disk.
+func TestAnUpgradeFromTheFifthReleaseWaitsForACoordinatorThatHasMoved(t *testing.T) {
+	var showed error
+	if got := replaced("homeless away, old ready homeless, old ready homeless"); got != "" {
+		showed = fmt.Errorf("it replaces %s, which leaves one copy of the state", got)
+	}
+	knownbug.Expect(t, "upgrade-trusts-empty-coordinator", showed)
+}
+
+// replaced names the pods that may be deleted, of those that are described.
+func replaced(fleet string) string {
+	now := time.Now()
+	var sets []apps.StatefulSet
+	var pods []core.Pod
+	nodes := map[string]*core.Node{}
+	for i, traits := range strings.Split(fleet, ",") {
+		name, is := "abc"[i:i+1], func(trait string) bool { return strings.Contains(traits, trait) }
+		set := apps.StatefulSet{ObjectMeta: meta.ObjectMeta{UID: types.UID(name)}}
+		pod := core.Pod{Spec: core.PodSpec{NodeName: name}, ObjectMeta: meta.ObjectMeta{
+			Name: name, Labels: map[string]string{kube.CoordinatorLabel: name}, OwnerReferences: []meta.OwnerReference{{UID: set.UID, Controller: new(true)}},
+		}}
+		pod.Spec.Volumes = []core.Volume{{VolumeSource: core.VolumeSource{HostPath: &core.HostPathVolumeSource{}}}}
+		pod.Status.ContainerStatuses = []core.ContainerStatus{{State: core.ContainerState{Running: &core.ContainerStateRunning{}}}}
+		nodes[name] = &core.Node{ObjectMeta: meta.ObjectMeta{Name: name, Labels: map[string]string{kube.HomeLabel + name: "true"}}, Spec: core.NodeSpec{Unschedulable: is("cordoned")}}
+		for trait, give := range map[string]func(){
+			"old":        func() { set.Status.UpdateRevision = "new" },
+			"ready":      func() { pod.Status.Conditions = []core.PodCondition{{Type: core.PodReady, Status: core.ConditionTrue}} },
+			"deleted":    func() { pod.DeletionTimestamp = &meta.Time{} },
+			"young":      func() { pod.CreationTimestamp = meta.NewTime(now) },
+			"away":       func() { pod.Spec.NodeName = "empty" },
+			"homeless":   func() { delete(nodes, name) },
+			"unlabelled": func() { nodes[name].Labels = nil },
+			"pending":    func() { pod.Status.ContainerStatuses = nil },
+		} {
+			if is(trait) {
+				give()
+			}
+		}
+		sets, pods = append(sets, set), append(pods, pod)
+	}
+	got := ""
+	for _, pod := range toReplace(sets, pods, nodes, now) {
+		got += pod.Name
+	}
+	return got
 }
