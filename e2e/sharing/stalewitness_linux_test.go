@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 
@@ -34,6 +35,23 @@ func TestALoneCoordinatorAdmitsNoUserBeforeEveryHostHasCalled(t *testing.T) {
 	ada.Refused("waits for h2", "status")
 	rig.Check(t, c.Hosts[1].Restart())
 	c.awaitRefusal(c.Hosts[1])
+}
+
+func TestNoCoordinatorJoinsALoneOneBeforeEveryHostHasCalled(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 2)
+	ada := c.Invite("ada", api.RoleDebug)
+	c.returnAsStaleAsFirstHost(t, func() {})
+	rig.Check(t, c.StartCoordinators(t.Context(), 1))
+	c.awaitStatus("the newcomer is told to wait", func(s api.Status) bool {
+		if len(s.Coordinators) > 1 {
+			t.Fatal("it has joined")
+		}
+		return strings.Contains(string(rig.Must(os.ReadFile(c.Coordinators[1].Home+".log"))), "waits for h2")
+	})
+	ada.Refused("waits for h2", "status")
+	c.Admin.Do("forget", "h2")
+	c.awaitStatus("it has joined", func(s api.Status) bool { return len(s.Coordinators) == 2 })
 }
 
 func TestAnOldDiskWhoseOnlyHostIsAsStaleAdmitsNoRevokedUser(t *testing.T) {
@@ -116,4 +134,25 @@ func TestAHostThatWasLostOnAFullDiskIsNamedAfterARestart(t *testing.T) {
 	c.Admin.Do("break", "counter", "main.serve", "--log", "h2 has the new roster")
 	rig.Check(t, c.Coordinator.Restart())
 	c.awaitNote("host h1 was lost")
+}
+
+func TestAHostThatJoinedAndWasLostOnAFullDiskIsToldOfAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	newcomer := rig.Must(c.AddHost(t.Context())) // its ticket needs the disk
+	joinAndVanish := func() {
+		c.awaitHost(newcomer.Name)
+		crashAgent(t, newcomer)
+		_, _ = c.Admin.Run(t.Context(), "forget", newcomer.Name) // an idle host may have been dropped already
+		c.awaitStatus("it has left", func(s api.Status) bool { return len(s.Hosts) == 1 })
+	}
+	joinAndVanish()
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	rig.FillDisk(t, c.Coordinator.Pid)
+	rig.Check(t, newcomer.LoseDisk())
+	rig.Check(t, newcomer.Restart())
+	joinAndVanish()
+	c.Admin.Do("break", "counter", "main.serve", "--log", "h1 has the new roster")
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitNote("host of unknown name was lost")
 }

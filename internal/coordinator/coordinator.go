@@ -113,6 +113,7 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 		return err
 	}
 	c.openRoster(config, m.port, outdated)
+	m.unheard.Store(new(c.unheard))
 	recalled := c.orders.Get() // the key's file may have had later revocations than the database
 	c.orders.Remove(func(_ int, intent hostapi.Intent) bool { return c.tickets.IsByRevoked(intent, recalled) })
 
@@ -183,7 +184,7 @@ func (c *coordinator) open(config Config) (err error) {
 	}
 	c.floor = floor.New(c.ctx, c.clock, crew{c}, cmp.Or(config.HoldLimit, defaultHoldLimit), c.audit.Post)
 	c.reach = &reach.Service{Orders: c.orders, Hosts: c.hosts, Readers: c.readers}
-	c.counts = breakpoints.OpenCounts(c.db, c.hits, c.orders, c.hosts, c.member.IsAlone)
+	c.counts = breakpoints.OpenCounts(c.db, c.hits, c.orders, c.hosts, c.member.IsAlone, c.unheard)
 	c.skips, err = breakpoints.OpenSkips(c.db, c.orders, c.hosts)
 	return err
 }
@@ -221,6 +222,9 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated
 	})
 	c.admin.Roster = c.roster
 }
+
+// unheard names the hosts that a lone coordinator waits for after its start.
+func (c *coordinator) unheard() []string { return c.recoveries.Awaited(c.orders.Get(), c.hosts) }
 
 func (c *coordinator) keepHouse(ctx context.Context, chores func(context.Context)) {
 	_ = c.recoveries.Await(ctx) // the loop sees the end of ctx

@@ -6,5 +6,5 @@ Found by a model tester of hits under faults.
 - **Cause.** An agent [names the hits that the coordinator could not store](full-disk-restart-exceeds-times.md) from a list in its run folder, which a reboot empties. Their places are given out again, and the hits themselves come later from the host's disk.
 - **Fix.** The list is on the host's disk too.
 - **Cost.** While the coordinator's disk is full, each answer with such hits waits for a write on the host, for half a second at most.
-- **Left.** The count waits 3 s for its hosts after a restart. If a host returns later, nothing else knows of its hits, and their places may have been given out again. That is read from the code.
+- **Later.** The count waited only 3 s for its hosts after a restart, [which was too short](times-exceeded-if-host-is-late.md).
 - **Test.** `TestARebootedHostNamesTheHitsThatWereNeverStored`.

@@ -6,5 +6,5 @@ Found by a model tester of hits under faults.
 - **Cause.** The loss was only in memory. The roster's change came back from another host's copy of the orders, without it.
 - **Fix.** A coordinator that takes up such orders notes a loss for each host that has left or rebooted in them.
 - **Cost.** A host that left in good order meanwhile is named too.
-- **Left.** One that both joined and was lost while the disk was full is on neither roster. That is read from the code.
+- **Later.** One that both joined and was lost while the disk was full [is told of too](host-joined-on-full-disk-lost-unnamed.md).
 - **Test.** `TestAHostThatWasLostOnAFullDiskIsNamedAfterARestart`.

@@ -18,7 +18,7 @@ import (
 )
 
 // OpenCounts takes up the counts on a disk.
-func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *hosts.Table, isAlone func() bool) *counts.Counts {
+func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *hosts.Table, isAlone func() bool, unheard func() []string) *counts.Counts {
 	groupHosts := func(breakpoint int) []string {
 		intent, hosts := orders.Get().Intents.ByID[breakpoint], map[string]bool{}
 		for _, member := range table.Residents(func(p api.Process) bool { return intent.Covers(p.Group) }) {
@@ -38,6 +38,7 @@ func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *h
 	}
 	return counts.New(db, listed, counts.Fleet{
 		IsAlone: isAlone,
+		Unheard: unheard,
 		Intent: func(breakpoint int) (hostapi.Intent, bool) {
 			intent, stands := orders.Get().Intents.ByID[breakpoint]
 			return intent, stands

@@ -45,6 +45,8 @@ type Fleet struct {
 	AskWaiting func(ctx context.Context, host string, breakpoint int) (hostapi.Waiting, error)
 	// IsAlone says that no other coordinator can take over, so a count goes on though the disk refuses it.
 	IsAlone func() bool
+	// Unheard, if set, names the hosts that have yet to call a lone coordinator since its start. Only they may know of hits that its disk refused.
+	Unheard func() []string
 }
 
 // Counts is safe for concurrent use.
@@ -144,7 +146,7 @@ func (c *Counts) get(breakpoint int) (*count, error) {
 		return n.(*count), nil
 	}
 	n := newCount(breakpoint)
-	n.turns.afterOutage = true
+	n.turns.afterOutage, n.turns.away = true, c.fleet.Unheard
 	if err := c.db.View(n.load); err != nil {
 		return nil, err
 	}

@@ -3,11 +3,14 @@ package counts
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/hostapi"
@@ -92,4 +95,28 @@ func TestHitsThatTheDiskRefusedAreStoredOnceItHasRoom(t *testing.T) {
 	if f.expect("1", "2"); !t.Failed() && f.listed()[0].Message != "whole" {
 		t.Errorf("the hits are %+v", f.listed())
 	}
+}
+
+func TestAfterALoneRestartPassesWaitUntilEveryHostHasCalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, "== 1", 0)
+		f.start(f.db)
+		var hasCalled atomic.Bool
+		f.fleet.Unheard = func() []string {
+			if hasCalled.Load() {
+				return nil
+			}
+			return []string{"a"}
+		}
+		go f.tell("b", 1, 0, hitcount.Report{Epoch: 20, Wanted: 1}, passAt(2, 1))
+		time.Sleep(time.Minute)
+		if status := must.Get(f.Describe(1)); status.Passes > 0 || !slices.Equal(status.Awaited, []string{"a"}) {
+			t.Errorf("while a host is away, the count is %+v", status)
+		}
+		hasCalled.Store(true)
+		time.Sleep(rejoinTime - time.Second)
+		f.tell("a", 1, 0, hitcount.Report{Epoch: 10, Wanted: 1}, passAt(1, 1))
+		synctest.Wait()
+		f.expect("1")
+	})
 }

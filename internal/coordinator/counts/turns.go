@@ -25,6 +25,8 @@ type turns struct {
 	afterOutage bool // until the first report
 	forShare    bool // the last write left passes waiting for a share
 
+	away func() []string // see Fleet.Unheard; nil once those have all called
+
 	unheard map[string]bool   // hosts
 	backlog map[uint64]uint64 // by epoch: the last pass that is in it
 	ends    time.Time         // when those hosts are no longer waited for
@@ -70,6 +72,12 @@ func (t *turns) advance(book *hitcount.Book, hosts map[string]bool) {
 	for host := range t.unheard {
 		if !hosts[host] {
 			delete(t.unheard, host)
+		}
+	}
+	if t.away != nil && len(t.unheard) > 0 { // rejoinTime begins once the last has called
+		t.ends = time.Now().Add(rejoinTime)
+		if len(t.away()) == 0 {
+			t.away = nil
 		}
 	}
 	switch {

@@ -118,6 +118,11 @@ func (t *Term) makeRoom(address string, newcomer answer) error {
 	if t.member.isPaused() {
 		return rpc.Errorf(rpc.Conflict, "the fleet is paused, and its second coordinator joins once it runs again")
 	}
+	if check := t.member.config.CheckCompany; check != nil {
+		if err := check(); err != nil {
+			return err
+		}
+	}
 	if newcomer.Last.Index == 0 { // see abandonJoin
 		slog.Info("a second coordinator is joining, so this one starts the replicated log", "address", address)
 		t.member.hasCompany.Store(true)

@@ -49,6 +49,24 @@ func (r *Roster) noteLossesSince(stored hostapi.Registry[hostapi.Member], later 
 	}
 }
 
+// unknownHost stands for the name of a host that is on no roster.
+const unknownHost = "of unknown name"
+
+// noteUnseenLosses notes that some host has both joined and left in orders that a full disk refused.
+func (r *Roster) noteUnseenLosses(stored hostapi.Registry[hostapi.Member], later hostapi.Orders) {
+	if later.Intents.IsBlank() {
+		return
+	}
+	for _, span := range append([]hostapi.Span{{First: stored.LastID + 1, Last: later.Roster.LastID}}, later.Roster.Apart...) {
+		for id := span.First; id <= span.Last; id++ {
+			if _, stays := later.Roster.ByID[id]; !stays && !stored.Knows(id) {
+				r.storeLoss(Loss{unknownHost, time.Now()})
+				return
+			}
+		}
+	}
+}
+
 // storeLoss tries until the disk has room. Meanwhile lists of hits fail.
 func (r *Roster) storeLoss(loss Loss) {
 	r.config.DB.Post(func(tx *store.Tx) {

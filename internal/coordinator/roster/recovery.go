@@ -169,8 +169,10 @@ func (r *Roster) vet(request hostapi.JoinRequest) error {
 			*orders = orders.WithLimitsOf(theirs)
 		case theirs.Changed > orders.Changed: // they were in force while the disk was full
 			r.noteLossesSince(orders.Roster, theirs)
+			r.noteUnseenLosses(orders.Roster, theirs)
 			*orders = theirs.WithLimitsOf(*orders)
 		case r.config.IsAlone(): // so may these have been, though something else has changed since the restart
+			r.noteUnseenLosses(orders.Roster, theirs)
 			orders.Intents = hostapi.MergeIntents(orders.Intents, theirs.Intents)
 			orders.Roster = withLaterHosts(orders.Roster, theirs.Roster, request.Name)
 			*orders = orders.WithLimitsOf(theirs)

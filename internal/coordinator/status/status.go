@@ -56,7 +56,7 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 		FleetState:   c.Floor.State(),
 		Address:      c.Address,
 		Coordinators: c.coordinators(ctx),
-		Disk:         c.DB.Problem(),
+		Disk:         diskProblem(c.DB, c.Term.IsAlone()),
 		Clock: api.Clock{
 			Rate:       clock.Rate,
 			LagSeconds: clock.Lag.Seconds(),
