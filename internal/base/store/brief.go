@@ -5,6 +5,9 @@ import "time"
 // briefWait is far longer than a write takes on a sound disk.
 const briefWait = 500 * time.Millisecond
 
+// StallLimit is far longer than a write takes even on a busy disk.
+const StallLimit = 5 * time.Second
+
 // UpdateBriefly is Post, and waits like Update unless the disk has stalled.
 func (db *DB) UpdateBriefly(change func(*Tx), done func(error)) {
 	over := make(chan struct{})

@@ -188,6 +188,9 @@ func (s *Store) missing(ctx context.Context, patient bool) string {
 	if refusal := s.refusal(); refusal != "" {
 		return refusal
 	}
+	if s.db.HasStalled(store.StallLimit) {
+		return "newer hits wait on their hosts, because the coordinator's disk has stalled"
+	}
 	for host, err := range s.lost.Range {
 		return fmt.Sprintf("host %s was lost with any hits that it had yet to send, and the coordinator %v", host, err)
 	}

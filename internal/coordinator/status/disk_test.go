@@ -14,7 +14,7 @@ func TestALoneCoordinatorNamesItsStalledDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db, mended := storetest.Open(t), make(chan struct{})
 		db.Post(func(*store.Tx) { <-mended }, func(error) {})
-		time.Sleep(2 * stallLimit)
+		time.Sleep(2 * store.StallLimit)
 		during := diskProblem(db, true)
 		close(mended)
 		db.Settle()
