@@ -111,6 +111,7 @@ func TestAFounderWhoseOnlyHostIsAsStaleConfirmsNothing(t *testing.T) {
 	own := rig.User{Client: c.Coordinator.Client, T: t}
 	c.Invite("ada", api.RoleDebug)
 	c.returnAsStaleAsFirstHost(t, func() {
+		c.Admin.Do("forget", "h1") // or else the others would wait for it
 		rig.Check(t, c.AddCoordinators(t.Context(), 2))
 		for _, d := range c.Coordinators {
 			d.Crash()
