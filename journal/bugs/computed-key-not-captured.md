@@ -14,6 +14,8 @@ It costs one more value to find in each copy. An older agent goes on as it did.
 **Tried.** Hashing by pieces, which needs the key's type when the breakpoint is set. The rest needs the thread held until a reader answers, which a capture must not do.
 Refusing such conditions would also refuse those on small maps, which work.
 
+Unrolling keys of up to 64 KiB was built too. The test's key of 300 parts was then found, but one of 3,000 was still not captured at any pass. That only moves the limit, and does nothing for `m[f(x)]`, so it was not kept.
+
 **The rest.** Those passes are listed as [undecided](../undecided.md), each with its copy, and `break` warns of a condition whose key the host cannot work out. What an interface holds is known only at a pass, so it has no warning.
 
 **Tests.** `TestAHugeKeyInALargeMapIsWarnedOfAndNeverTakenForAMiss`, and one expression in `TestNeedsCoverEntriesOfLargeMaps`, in internal/reader/inspect. Both were expected failures that asked for the entry. They now require the entry or `not captured`.

@@ -21,6 +21,8 @@ A second attempt kept such objects alive: a hook in `scanframeworker` had the co
 But `TestKeptVariablesKeepNoGarbage` failed: three buffers of 32 MiB that a plain build frees were kept, so the service would notice. It was not landed.
 What is left to try is to do that only in a function with such a condition, while it is armed. That needs a table that the agent writes into the runtime, and would help neither a plain build nor a frame whose object was freed before the breakpoint was set.
 
+A third attempt refused each such condition when it is set. That leaves no false hit, but of 701 conditions in six generated programs it refused 152, against 12. All 140 had had the right hits. It was not kept.
+
 **Fix: a label.** The verdict stands, so no hit is lost and hit counts stay in the process. When a breakpoint is set, the reader finds the condition's variables that have a pointer which the collector may have passed over.
 For those, the stub tests whether a collection has begun and ended since the variable's stamp; in a plain build, whether any has begun. If so, a hit gets a `warning`, and a miss is counted under the same reason.
 That covers the part that a reader tests too. The test is three loads, and conditions with no such pointer have none.

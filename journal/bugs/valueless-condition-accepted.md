@@ -13,8 +13,11 @@ Found by a model tester of the clients.
 
 **Not a breach.** Two kinds show only at a pass. Each such pass is listed as [undecided](../undecided.md) with its reason, and none is taken for false, so no answer is wrong. The manual now says so.
 
-- A body that is a function of its own. Which call its function is in is known only at a hit. Checking every call that the function makes was not built.
+- A body that is a function of its own. Which call its function is in is known only at a hit. See the attempt below.
 - Memory that a later line is about to overwrite. Whether a pointer leads there is tested at each pass, since it may lead elsewhere on others. Nothing was built for it.
+
+**Tried.** The condition was also checked at each call on the loop's line, and refused if all lacked the value. That took 30 lines. It refused both of the test's conditions, and no more of 701 in six generated programs.
+It does not reach a body that is nested in another or that the compiler has copied, and it had too little testing to be kept. It is the place to start.
 
 **Test.** TestAConditionInAnInlinedRangeBodyIsRefusedOrHasItsValues, in internal/reader/inspect. TestAConditionInACalledRangeBodyIsNeverTakenForFalse covers the first kind, and reports it as an expected failure.
 
