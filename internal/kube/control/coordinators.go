@@ -56,7 +56,7 @@ func toReplace(sets []apps.StatefulSet, pods []core.Pod, nodes map[string]*core.
 	isLabelled := func(node *core.Node) bool {
 		return slices.ContainsFunc(pods, func(pod core.Pod) bool { return hasHome(node, &pod) })
 	}
-	usesLabels := slices.ContainsFunc(slices.Collect(maps.Values(nodes)), isLabelled) // not with claims, nor in the fifth release
+	usesLabels := slices.ContainsFunc(slices.Collect(maps.Values(nodes)), isLabelled) // not with claims
 	for _, set := range sets {
 		at := slices.IndexFunc(pods, func(pod core.Pod) bool { return meta.IsControlledBy(&pod, &set) })
 		if at < 0 || pods[at].DeletionTimestamp != nil || set.Status.ObservedGeneration < set.Generation {

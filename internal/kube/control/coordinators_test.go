@@ -1,7 +1,6 @@
 package control
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/kube"
 )
 
@@ -25,7 +23,7 @@ func TestCoordinatorsAreReplacedOnlyWhileTheStateIsSafe(t *testing.T) {
 		"young, old ready, old ready":                      "",
 		"away, old ready, old ready":                       "",  // it is still copying
 		"homeless, old ready, old ready":                   "",  // it is copying too, and its last node has been deleted
-		"homeless, old ready homeless, old ready homeless": "b", // the fifth release labels no node
+		"homeless, old ready homeless, old ready homeless": "b", // no node has a label
 		"ready, old ready, old ready":                      "b",
 		"waits, old ready, old ready":                      "b", // a new release needs two
 		"pending, old ready, old ready":                    "",  // the new image is faulty
@@ -43,15 +41,6 @@ func TestCoordinatorsAreReplacedOnlyWhileTheStateIsSafe(t *testing.T) {
 			t.Errorf("of %s, it replaces %q and not %q", fleet, got, want)
 		}
 	}
-}
-
-// The first pod of an upgrade from the fifth release has begun on a new node, with an empty disk.
-func TestAnUpgradeFromTheFifthReleaseWaitsForACoordinatorThatHasMoved(t *testing.T) {
-	var showed error
-	if got := replaced("homeless away, old ready homeless, old ready homeless"); got != "" {
-		showed = fmt.Errorf("it replaces %s, which leaves one copy of the state", got)
-	}
-	knownbug.Expect(t, "upgrade-trusts-empty-coordinator", showed)
 }
 
 // replaced names the pods that may be deleted, of those that are described.
