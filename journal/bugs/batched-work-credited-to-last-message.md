@@ -20,14 +20,15 @@
 Partly fixed. Found by a model tester of the connectors.
 
 - **Cause.** A message belongs to the handler or the context that sends it, whatever its data. And the search above runs only in a package that names a message's type.
-- **Fix.** In each of the program's packages, `lull build` looks for a slice that calls append to, that is emptied, and that is global or has its length compared with a limit. A statement that gives its items to a call ends the work on any message. What it sends is not proven to be the flusher's, so it has no tag. An item with a context or a message of its own keeps that.
-- **Cost.** The flusher's own item loses its tag too, as do those of such a list that only one request uses. A function that flushes has two deferred calls. Their time was not measured. lull's own code and NATS's server have 26 such statements between them.
+- **Fix.** In each of the program's packages, `lull build` looks for a slice that calls append to, and that is global or has its length compared with a limit. Only the items that are read by a function which empties it count. A statement that gives those to a call ends the work on any message. What it sends is not proven to be the flusher's, so it has no tag. An item with a context or a message of its own keeps that.
+- **Cost.** The flusher's own item loses its tag too, as do those of such a list that only one request uses. A function that flushes has two deferred calls. Their time was not measured.
 - **Also.** `lull build` failed with "object files have a format that lull does not know" if a package had edits, but kept no variable and did not import the runtime.
 - **Tests.** `TestOnlyWorkOnAListThatCallersShareIsAFlush` in internal/weave/keep, and the ways of testdata/links/senders/batches.go.
 
 | Still credited to the flusher | Why |
 |---|---|
 | A struct's list with no limit, which is flushed on time or on demand | Its code is the same as that of one request's own list of events. The ways `own-list` and `timed-batch-has-no-tag` use one type. |
+| A list that one function reads and another empties | Counting those [lost ordinary requests' tags](shared-list-taken-for-batch.md). |
 | A batch that another package returns, or that a dependency keeps | The build reads one package at a time, and no dependency. |
 | A sender's batch in a channel or a map | Those also hold replies and records that are the request's own. |
 

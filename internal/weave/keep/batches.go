@@ -29,13 +29,15 @@ func lullFlushes(does bool)
 type batchSearch struct {
 	*types.Info
 	filled, global, limited map[cell]bool
-	emptyUntil              map[cell]token.Pos // the end of the last block that empties it
-	copies                  graph              // to local variables and results
+	emptyUntil              map[cell]token.Pos  // the end of the last block that empties it
+	emptiers                map[cell][]ast.Node // the functions that do
+	copies                  graph               // to local variables and results
 }
 
-// findBatches returns a package's batches, with the local variables and the functions that may have their items.
+// findBatches returns where a function that empties a batch names it, with the local variables and the functions that get items from there.
+// A list that is read in one function and emptied in another is more often a table, as of routes or of connections.
 func findBatches(shards []*shard) map[cell]bool {
-	b := batchSearch{nil, map[cell]bool{}, map[cell]bool{}, map[cell]bool{}, map[cell]token.Pos{}, graph{}}
+	b := batchSearch{nil, map[cell]bool{}, map[cell]bool{}, map[cell]bool{}, map[cell]token.Pos{}, map[cell][]ast.Node{}, graph{}}
 	visit := func(note func(*batchSearch, ast.Node, []ast.Node)) {
 		for _, s := range shards {
 			b.Info = s.Info
@@ -47,8 +49,13 @@ func findBatches(shards []*shard) map[cell]bool {
 	visit((*batchSearch).noteSigns)
 	batches := map[cell]bool{}
 	for c := range b.filled {
-		if c != token.NoPos && b.emptyUntil[c].IsValid() && (b.global[c] || b.limited[c]) {
-			batches[c] = true
+		for _, function := range b.emptiers[c] {
+			in := shards[slices.IndexFunc(shards, func(s *shard) bool { return s.has(function.Pos()) })]
+			for node := range ast.Preorder(function) {
+				if name, ok := node.(*ast.Ident); ok && c != token.NoPos && (b.global[c] || b.limited[c]) && cellOf(in.Info, name) == c && name.Pos() != c {
+					batches[name.Pos()] = true
+				}
+			}
 		}
 	}
 	if len(batches) > 0 {
@@ -69,7 +76,8 @@ func (b *batchSearch) noteSigns(node ast.Node, around []ast.Node) {
 	case *ast.AssignStmt:
 		for i, place := range node.Lhs {
 			if len(node.Lhs) == len(node.Rhs) && isEmptyList(node.Rhs[i]) && node.Tok == token.ASSIGN && !setsUp(around) {
-				b.emptyUntil[cellOf(b.Info, place)] = around[len(around)-1].End()
+				c := cellOf(b.Info, place)
+				b.emptyUntil[c], b.emptiers[c] = around[len(around)-1].End(), append(b.emptiers[c], innermostFunction(around))
 			}
 		}
 		list := appendedTo(node)
@@ -90,8 +98,17 @@ var setUpName = regexp.MustCompile(`^(main$|(?i:init|new|setup))`)
 
 // setsUp reports whether the innermost function is one that gives lists their first values.
 func setsUp(around []ast.Node) bool {
-	function, ok := around[1].(*ast.FuncDecl)
-	return ok && functionAround(around) == function.Name.Pos() && setUpName.MatchString(function.Name.Name)
+	function, ok := innermostFunction(around).(*ast.FuncDecl)
+	return ok && setUpName.MatchString(function.Name.Name)
+}
+
+func innermostFunction(around []ast.Node) ast.Node {
+	for _, node := range slices.Backward(around) {
+		if is[*ast.FuncLit](node) {
+			return node
+		}
+	}
+	return around[1]
 }
 
 func isEmptyList(value ast.Expr) bool {
@@ -131,7 +148,7 @@ func outlastsCall(root *types.Var, list ast.Expr, around []ast.Node) bool {
 func (b *batchSearch) noteCopies(node ast.Node, around []ast.Node) {
 	copyTo := func(value ast.Expr, places ...ast.Expr) {
 		for _, place := range places {
-			if v, ok := b.ObjectOf(rootOf(place)).(*types.Var); ok && (v.Kind() == types.LocalVar || v.Kind() == types.ResultVar) && carriesData(v.Type()) {
+			if v, ok := b.ObjectOf(rootOf(place)).(*types.Var); ok && (v.Kind() == types.LocalVar || v.Kind() == types.ResultVar) && carriesData(v.Type()) && !b.filled[v.Pos()] {
 				b.copies.add(cellsIn(b.Info, value), v.Pos())
 			}
 		}
@@ -156,7 +173,7 @@ func (b *batchSearch) noteCopies(node ast.Node, around []ast.Node) {
 	}
 }
 
-// cellsIn returns the variables, fields and functions from which a value may have data.
+// cellsIn returns the variables, fields and functions from which a value may have data, and where it names them.
 func cellsIn(info *types.Info, value ast.Expr) (cells []cell) {
 	ast.Inspect(value, func(node ast.Node) bool {
 		e, isExpr := node.(ast.Expr)
@@ -166,7 +183,9 @@ func cellsIn(info *types.Info, value ast.Expr) (cells []cell) {
 		if is[*ast.FuncLit](e) || isMeasure(e) || !carriesData(info.TypeOf(e)) {
 			return false
 		}
-		cells = append(cells, cellOf(info, e))
+		if name, ok := e.(*ast.Ident); ok {
+			cells = append(cells, cellOf(info, name), name.Pos())
+		}
 		return true
 	})
 	return cells

@@ -15,6 +15,10 @@ func TestOnlyWorkOnAListThatCallersShareIsAFlush(t *testing.T) {
 		"type of[T any] struct{ l []T }\nfunc (b *of[T]) f(v T, g func([]T)) { if b.l = append(b.l, v); len(b.l) > 9 { g(b.l); b.l = nil } }": true,
 		"func f() func(string) { var l []string; return func(s string) { if l = append(l, s); len(l) > 9 { work(l...); l = nil } } }":         true,
 
+		"func f(s string) { all = append(all, s) }\nfunc g() { for _, s := range all { work(s) } }\nfunc reset() { all = nil }": false,
+		"func (b *box) put(s string) { if len(b.items) < 9 { b.items = append(b.items, s) } }\nfunc (b *box) get() string { return b.items[0] }\n" +
+			"func (b *box) close() { b.items = nil }\nfunc f(b *box) { work(b.get()) }": false,
+		"func f(on func(func())) { var l []string; on(func() { if len(l) < 9 { l = append(l, ``) } }); on(func() { work(l...) }); on(func() { l = l[1:]; l = nil }) }": false,
 		"func f(s string) { all = append(all, s); work(all...) }":                                                                        false,
 		"func f(s string) { all = append(all, s); work(all...) }\nfunc init() { all = make([]string, 0) }":                               false,
 		"func f(s string) { all = all[:0]; all = append(all, s); work(all...) }":                                                         false,
