@@ -6,6 +6,7 @@ Partly fixed.
 - **How it showed.** Handlers got an interface of the program's own, and middleware replaced their 503 by 200. The request was a hit.
 - **Cause.** `lull build` knew a request only by its type, so it missed this way to [replace a status](fasthttp-error-fires-for-success.md). It also missed `goto`, `fallthrough`, an assignment to `ctx.Response`, and a deferred call that recovers but always answers.
 - **Fix.** It marks a function that has one of those, that puts its request in a struct, a slice, a map or an interface with methods, or that gets such a value back for it.
+  A model tester found that this also marked handlers which call `ExecContext(ctx)`, or recover in two statements. Those are left out now, as `checkReplacedStatus` shows.
 - **Cost.** Below such a function, `up` no longer reaches the code that called `ctx.Error`.
 - **Open.** A helper may keep the request where a later call finds it, as in a global. To mark every call after one that is given the request would take `up` from nearly all handlers.
 - **Test.** `checkIndirectlyReplacedStatus` in e2e/links. Its way `registered` is expected to fail.

@@ -6,6 +6,6 @@ Partly fixed.
 - **How it showed.** A tagged request started a consumer with `context.WithoutCancel`, and ended. Its user's `--mine` then fired for every untagged message.
 - **Cause.** A message with no token left the goroutine as it was, so the kept context passed for proof.
 - **Fix.** Once the request that started it has ended, a goroutine handles such a message as it does a tagged one. An ended request's context proves nothing in a handler.
-- **Cost.** One allocation for each message of such a consumer. Work that it does for its starter loses the tag within a message's turn.
+- **Cost.** One allocation for each message of such a consumer. A request's background job looks the same. So it loses the tag within a turn on an untagged event that it has waited for, as a model tester showed.
 - **Open.** The context is still believed in a goroutine that the turn starts, in a consumer that was handed it by other means, and after a tagged turn has read kept data. There nothing tells it from the context of a pool's job, which may rightly outlast its request. No fix was built for those.
 - **Test.** The ways of testdata/links/senders/consumers.go. `started-child-has-no-tag` is expected to fail.

@@ -100,7 +100,7 @@ func (m *messageEditor) isRequest(e ast.Expr) bool {
 	return hasRequestCtx(m.TypeOf(e))
 }
 
-// disguisesRequest reports whether a call takes a request as a type that no later call would be known by.
+// disguisesRequest reports whether a call takes a request as a type, or may return it as one, that no later call would be known by.
 func (m *messageEditor) disguisesRequest(call *ast.CallExpr) bool {
 	for i, argument := range call.Args {
 		if !m.isRequest(argument) || !isKnown(m.TypeOf(call.Fun)) {
@@ -108,6 +108,9 @@ func (m *messageEditor) disguisesRequest(call *ast.CallExpr) bool {
 		}
 		signature, ok := m.TypeOf(call.Fun).Underlying().(*types.Signature)
 		if !ok || m.Types[call.Fun].IsBuiltin() || isDisguise(parameterOf(signature, i)) {
+			return true
+		}
+		if hasRequestCtx(parameterOf(signature, i)) && isDisguise(firstType(m.TypeOf(call))) {
 			return true
 		}
 	}
@@ -157,12 +160,12 @@ func setsStatusAs(holder types.Type, methods *types.Interface) bool {
 	return false
 }
 
-// leadsToStatus reports whether a call's result, or one of its results, is a function or an interface, or has a request or a part of a response.
+// leadsToStatus reports whether a call's result, or one of its results, is a function, or has a request or a part of a response.
 func leadsToStatus(typ types.Type) bool {
 	if results, ok := typ.(*types.Tuple); ok {
 		return slices.ContainsFunc(slices.Collect(results.Variables()), func(v *types.Var) bool { return leadsToStatus(v.Type()) })
 	}
-	return isKnown(typ) && is[*types.Signature](typ.Underlying()) || isDisguise(typ) || pointsToResponse(typ, map[types.Type]bool{})
+	return isKnown(typ) && is[*types.Signature](typ.Underlying()) || pointsToResponse(typ, map[types.Type]bool{})
 }
 
 // pointsToResponse follows pointers, fields and elements.
@@ -266,19 +269,26 @@ func hasRequestCtx(typ types.Type) bool {
 
 // countOnPanic counts the answers that a deferred call gives only if it has recovered.
 func (m *messageEditor) countOnPanic(deferred *ast.DeferStmt) (count int) {
-	ast.Inspect(deferred, func(node ast.Node) bool {
-		test, ok := node.(*ast.IfStmt)
-		if !ok {
-			return true
+	literal, ok := deferred.Call.Fun.(*ast.FuncLit)
+	if !ok {
+		return 0
+	}
+	recovered := "recover()"
+	for i, stmt := range literal.Body.List {
+		test, isTest := stmt.(*ast.IfStmt)
+		if isTest {
+			stmt = test.Init
 		}
-		value := strings.TrimSuffix(types.ExprString(test.Cond), " != nil")
-		if declared, ok := test.Init.(*ast.AssignStmt); ok && types.ExprString(declared.Lhs[0]) == value {
-			value = types.ExprString(declared.Rhs[0])
+		if declared, ok := stmt.(*ast.AssignStmt); ok && types.ExprString(declared.Rhs[0]) == "recover()" {
+			recovered = types.ExprString(declared.Lhs[0])
 		}
-		if value == "recover()" {
+		switch {
+		case !isTest:
+		case types.ExprString(test.Cond) == recovered+" != nil":
 			count += m.countAnswers(test.Body, true)
+		case types.ExprString(test.Cond) == recovered+" == nil" && len(test.Body.List) == 1 && is[*ast.ReturnStmt](test.Body.List[0]):
+			return count + m.countAnswers(&ast.BlockStmt{List: literal.Body.List[i+1:]}, true)
 		}
-		return false
-	})
+	}
 	return count
 }
