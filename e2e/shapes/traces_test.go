@@ -68,6 +68,27 @@ func TestASnapshotSaysThatItsTraceIsUnknown(t *testing.T) {
 	}
 }
 
+func TestAStopHasItsTraceAfterAnEarlierOneLackedIt(t *testing.T) {
+	t.Parallel()
+	o := startOwners(t, rig.Program(rig.Lull(), source+"/owners"))
+	o.Admin.Do("break", "front", "main.leaf")
+	reader := rig.Ask[api.Status](o.Admin, "status").Readers[0].PID
+	rig.Halt(t, reader)
+	_, sent := o.sendDetached()
+	o.Admin.Wait()
+	_ = syscall.Kill(reader, syscall.SIGCONT) // it may have been replaced
+	o.Admin.Do("stack")
+	o.Admin.Do("continue")
+	rig.Check(t, <-sent)
+
+	id, sent := o.sendDetached()
+	if hit := o.Admin.Wait(); hit.Trace != traceOf(id) {
+		t.Errorf("the hit has the trace %q, and the warning %q", hit.Trace, hit.Warning)
+	}
+	o.Admin.Do("continue")
+	rig.Check(t, <-sent)
+}
+
 func TestAStopHasItsTraceThoughItsAgentRestarts(t *testing.T) {
 	t.Parallel()
 	o := startOwnersIn(t, rig.Start(t, fleettest.Config{Hosts: 3, Proxies: true}), rig.Program(rig.Lull(), source+"/owners"))

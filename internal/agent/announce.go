@@ -94,7 +94,7 @@ func (p *visit) noteRequest(traced *image.Image, patience time.Duration) {
 	if p.record.Goroutine = traced.Goroutine; p.record.Trace == "" {
 		ctx, cancel := context.WithTimeout(p.verdictContext(), patience)
 		defer cancel()
-		p.hits.noteTraceIn(ctx, &p.record, traced, p.Thread, p.glance == nil)
+		p.hits.noteTraceIn(ctx, &p.record, traced, p.Thread)
 	}
 }
 

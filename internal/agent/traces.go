@@ -44,11 +44,11 @@ func (a *host) noteTrace(record *hostapi.HitRecord, p *parked.Thread) {
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, tracePatience)
 	defer cancel()
-	a.noteTraceIn(ctx, record, traced, p, false)
+	a.noteTraceIn(ctx, record, traced, p)
 }
 
 // noteTraceIn is for a thread whose stacks have been copied. If only a context would prove the id, a reader is asked.
-func (a *host) noteTraceIn(ctx context.Context, record *hostapi.HitRecord, traced *image.Image, p *parked.Thread, holdsFleet bool) {
+func (a *host) noteTraceIn(ctx context.Context, record *hostapi.HitRecord, traced *image.Image, p *parked.Thread) {
 	if !traced.GuessesTrace() {
 		record.Trace = traced.SureTrace()
 		return
@@ -56,7 +56,7 @@ func (a *host) noteTraceIn(ctx context.Context, record *hostapi.HitRecord, trace
 	var reading hostapi.Reading
 	m, err := p.Member.CopyHit(p.Hit, copier.Options{})
 	if err == nil {
-		reading, err = a.readPass(ctx, hostapi.Pass{Part: a.partOf(p.Member, m), Holds: holdsFleet, Breakpoint: record.Breakpoint})
+		reading, err = a.readPass(ctx, hostapi.Pass{Part: a.partOf(p.Member, m)})
 	}
 	if record.Trace = reading.Trace; err != nil {
 		record.Warning = strings.TrimPrefix(record.Warning+"; "+traceUnknown, "; ")

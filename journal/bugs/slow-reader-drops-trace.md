@@ -14,6 +14,6 @@ Those two runs logged no reason. On one crowded core the slowest of 179 answers 
 - An agent that had only just restarted asked before it had joined, and blamed the reader. The empty question waits for the session.
 - The word was in the hit's note, which a snapshot's outcome overwrites. It is now in its warning.
 
-The 5 s are also shared with conditions now, so a stalled reader costs them once, and not at each stop.
+Sharing the 5 s with conditions was tried, so that a stalled reader would cost them once. A model tester of that found that no later stop had an id, since only an answer restores that credit. It was undone.
 
 **Tests.** Those of e2e/shapes/traces_test.go. The restart's test first passed without the fix, since `--times` had made the agent wait for its session.
