@@ -3,6 +3,7 @@ package sharing
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -17,6 +18,9 @@ func TestHitsOutliveADiskThatIsLostWhileTheRunFolderIsFull(t *testing.T) {
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
 	dir := members.RunDir(rig.Must(os.ReadFile(home.Home(host.Home).LastRunDir())))
 	rig.Until(t, "every write of the orders will fail", func() bool { return os.MkdirAll(filepath.Join(dir.OrdersFile()+".new", "full"), 0o700) == nil })
+	for range 16 { // so that the orders outgrow the room of the last ones
+		c.Admin.Do("break", "counter", "main.relay", "--log", strings.Repeat("x", 300))
+	}
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
 	c.Coordinator.Crash()
 	killAgentAndWatchdog(t, host)
@@ -27,7 +31,7 @@ func TestHitsOutliveADiskThatIsLostWhileTheRunFolderIsFull(t *testing.T) {
 	rig.Check(t, c.Coordinator.Restart())
 	c.awaitHost(host.Name)
 	<-c.send(0, "afterwards", "")
-	for _, id := range []string{"1", "2"} {
+	for _, id := range []string{"1", "18"} {
 		if hits := awaitHits(c.Admin, 3, "--breakpoint", id); len(hits) != 3 {
 			t.Errorf("breakpoint %s has the hits %+v", id, hits)
 		}

@@ -3,6 +3,7 @@ package orders
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,7 +45,7 @@ func TestAnAgentKnowsWhetherItsDiskHasWhatTheRunFolderRefused(t *testing.T) {
 		if changed > 2 {
 			must.Succeed(t, os.Symlink("/dev/full", dir.OrdersFile()+".new"))
 		}
-		must.Get(Open(disk, dir)).Set(hostapi.Orders{Changed: changed})
+		must.Get(Open(disk, dir)).Set(hostapi.Orders{Changed: changed, Fleet: strings.Repeat("f", int(changed)*os.Getpagesize())}) // too large for the last one's room
 		disk.Settle()
 		disks = append(disks, disk)
 	}
@@ -57,4 +58,19 @@ func TestAnAgentKnowsWhetherItsDiskHasWhatTheRunFolderRefused(t *testing.T) {
 	if _, err := os.Stat(outdatedFile(dir)); err == nil {
 		t.Error("the outdated copy stays once there is room")
 	}
+}
+
+func TestOrdersTakeTheRoomOfTheLastOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := members.RunDir(filepath.Join(t.TempDir(), "run"))
+		agent := must.Get(Open(storetest.Open(t), dir))
+		go func() { _ = agent.KeepFiled(t.Context()) }()
+		agent.Set(hostapi.Orders{Changed: 1, Fleet: "a longer name"})
+		must.Succeed(t, os.MkdirAll(filepath.Join(dir.OrdersFile()+".new", "full"), 0o700))
+		agent.Set(hostapi.Orders{Changed: 2})
+		time.Sleep(2 * refilePause)
+		if next := must.Get(Open(storetest.Open(t), dir)); next.Get().Changed != 2 || next.BeganBehind {
+			t.Errorf("the next agent has orders %d; behind: %v", next.Get().Changed, next.BeganBehind)
+		}
+	})
 }

@@ -106,6 +106,9 @@ func (o *Copy) Set(orders hostapi.Orders) {
 // file needs the lock.
 func (o *Copy) file(known *knownOrders) error {
 	err := members.WriteJSON(o.dir.OrdersFile(), known)
+	if err != nil && writeOverOutdated(o.dir, known) {
+		err = nil
+	}
 	if o.isUnfiled.Store(err != nil); err == nil {
 		_ = os.Remove(outdatedFile(o.dir)) // there is seldom one
 	}

@@ -1,6 +1,7 @@
 package orders
 
 import (
+	"encoding/json"
 	"os"
 	"time"
 
@@ -18,6 +19,23 @@ func markOutdated(dir members.RunDir, latest hostapi.Orders) {
 		_ = os.Remove(dir.OrdersFile()) // mostly it has gone already
 	}
 	_ = os.Chtimes(outdatedFile(dir), time.Time{}, time.UnixMilli(latest.Changed)) // there may never have been a copy
+}
+
+// writeOverOutdated files orders in the room that the outdated copy has, and reports whether they fit.
+func writeOverOutdated(dir members.RunDir, known *knownOrders) bool {
+	file, err := os.OpenFile(outdatedFile(dir), os.O_WRONLY, 0) // with no truncation, so that nobody else can take that room
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	data, err := json.Marshal(known)
+	old, statErr := file.Stat()
+	page := os.Getpagesize()
+	if err != nil || statErr != nil || len(data) > (int(old.Size())+page-1)/page*page {
+		return false
+	}
+	_, err = file.Write(data)
+	return err == nil && file.Truncate(int64(len(data))) == nil && os.Rename(outdatedFile(dir), dir.OrdersFile()) == nil
 }
 
 // compareWithOutdated reports whether a disk's orders are not the latest. If the outdated copy is later, it replaces them.

@@ -13,17 +13,20 @@ import (
 // A session outlasts a cut of its calls by many seconds, and the clock hears its host for as long as datagrams pass.
 // So only a call shows that the host's hits can come.
 const (
-	callBackTimeout = time.Second
+	// callBackTimeout covers two round trips to a host that is 300 ms away, and its wait for its last hits.
+	callBackTimeout = 2 * time.Second
 	// A result is used again for a while, which is longer in a larger fleet. So lists cost a bounded number of calls, however many ask.
-	// One that says that passes are held up has only the second part.
+	// One that names its host has only the second part.
 	callBackLife, callBackLifePerHost = time.Second, 4 * time.Millisecond
+	// laterPageLife is added, so that a far host does not delay each page of a long list.
+	laterPageLife = 5 * time.Second
 )
 
 // A callBack is one hostapi.CallBack, which all who ask at about that time share.
 type callBack struct {
-	began time.Time
 	ended atomic.Bool
 	// These are set once it has ended.
+	at     time.Time
 	heldUp []int
 	err    error
 }
@@ -35,11 +38,15 @@ type Lags struct {
 }
 
 // AskForLags calls the hosts. It is about the passes of one breakpoint, or of any for 0.
-func (t *Table) AskForLags(ctx context.Context, breakpoint int) Lags {
+func (t *Table) AskForLags(ctx context.Context, breakpoint int, isLaterPage bool) Lags {
 	links, calls, lags := t.Connected(), map[*Link]*callBack{}, Lags{Unanswered: map[int]bool{}}
+	life := time.Duration(len(links)) * callBackLifePerHost
+	if isLaterPage {
+		life += laterPageLife
+	}
 	for _, link := range links {
 		if !link.IsSilent() && link.caughtUp.Load() { // or else it is named as silent, or as Behind
-			calls[link] = link.recentCallBack(time.Duration(len(links)) * callBackLifePerHost)
+			calls[link] = link.recentCallBack(life)
 		}
 	}
 	for link, call := range calls {
@@ -60,14 +67,14 @@ func (c *callBack) isRecent(life time.Duration) bool {
 	if c == nil || !c.ended.Load() {
 		return c != nil
 	}
-	if len(c.heldUp) == 0 {
+	if len(c.heldUp) == 0 && c.err == nil {
 		life += callBackLife
 	}
-	return time.Since(c.began) < life
+	return time.Since(c.at) < life
 }
 
 func (l *Link) recentCallBack(life time.Duration) *callBack {
-	last, next := l.callBack.Load(), &callBack{began: time.Now()}
+	last, next := l.callBack.Load(), new(callBack)
 	if last.isRecent(life) || !l.callBack.CompareAndSwap(last, next) {
 		return l.callBack.Load()
 	}
@@ -75,6 +82,7 @@ func (l *Link) recentCallBack(life time.Duration) *callBack {
 		ctx, cancel := context.WithTimeout(l.Ctx, callBackTimeout)
 		defer cancel()
 		next.heldUp, next.err = hostapi.CallBack.Call(ctx, l.Client, api.None{})
+		next.at = time.Now()
 		next.ended.Store(true)
 		l.changed.Broadcast()
 	}()

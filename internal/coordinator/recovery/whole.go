@@ -130,10 +130,11 @@ func (s *Service) AskForLags(ctx context.Context, request api.HitsRequest) hosts
 	if request.Wait || request.Marks || s.Orders.Get().Intents.IsBlank() { // one who asks for marks goes on to follow the list
 		return hosts.Lags{}
 	}
-	if request.After == (api.Cursor{}) && len(s.awaited()) > 0 { // a host that has just returned has the most passes waiting
+	isLaterPage := request.After != api.Cursor{}
+	if !isLaterPage && len(s.awaited()) > 0 { // a host that has just returned has the most passes waiting
 		s.AwaitHosts(ctx, true)
 	}
-	return s.Hosts.AskForLags(ctx, request.Breakpoint)
+	return s.Hosts.AskForLags(ctx, request.Breakpoint, isLaterPage)
 }
 
 // NotesOnHits names the hosts that may have hits which no coordinator has had.
