@@ -98,7 +98,7 @@ func TestAStopHasItsTraceThoughItsAgentRestarts(t *testing.T) {
 	rig.Halt(t, agent)
 	id, sent := o.sendDetached()
 	time.Sleep(30 * time.Millisecond) // the stall itself
-	o.Network.CutCalls("h2") // so that the next agent meets the hit before it has joined
+	o.Network.CutCalls("h2")          // so that the next agent meets the hit before it has joined
 	rig.Check(t, syscall.Kill(agent, syscall.SIGKILL))
 	time.Sleep(400 * time.Millisecond)
 	o.Network.Heal()
