@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -43,6 +44,16 @@ func TestAHostIsNamedAsSoonAsItsCallsAreCut(t *testing.T) {
 		t.Error("the list lacks the hit, and has no note")
 	}
 	c.Network.Reset()
+	c.awaitWholeList(1)
+}
+
+func TestAFarHostIsNotCalledSilent(t *testing.T) {
+	t.Parallel()
+	c := countersIn(t, fleettest.Config{Hosts: 1, Proxies: true})
+	c.Admin.Do("break", "counter", "main.serve", "--capture")
+	<-c.send(0, "word", "")
+	c.Network.Set(c.Hosts[0].Name, fleettest.Conditions{Delay: 300 * time.Millisecond})
+	defer c.Network.Reset()
 	c.awaitWholeList(1)
 }
 

@@ -10,4 +10,4 @@ A model tester found that the renamed copy kept the room that the next write nee
 
 **Cost.** Until it has joined, its members fare as with no agent, so most of their hits are unread. If the coordinator is away too, a member that starts meanwhile lacks the later breakpoints.
 
-**Test.** `TestHitsOutliveADiskThatIsLostWhileTheRunFolderIsFull` in e2e/sharing, and `TestAnAgentKnowsWhetherItsDiskHasWhatTheRunFolderRefused` in internal/agent/orders.
+**Test.** `TestHitsOutliveADiskThatIsLostWhileTheRunFolderIsFull` in e2e/sharing, and `TestAnAgentKnowsWhetherItsDiskHasWhatTheRunFolderRefused` and `TestOrdersTakeTheRoomOfTheLastOnes` in internal/agent/orders.

@@ -8,4 +8,4 @@ Found by a model tester of disk and network faults. Nine seconds after three hit
 
 **Cost.** A list takes two more round trips to the farthest host, or 2 s while one is cut off so. While anyone lists hits, the coordinator makes up to 250 such calls a second. Following the list costs nothing more. The protocol has two new calls.
 
-**Test.** `TestAHostIsNamedAsSoonAsItsCallsAreCut` in e2e/sharing.
+**Test.** `TestAHostIsNamedAsSoonAsItsCallsAreCut` and `TestAFarHostIsNotCalledSilent` in e2e/sharing.
