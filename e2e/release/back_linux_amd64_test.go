@@ -44,7 +44,6 @@ func TestGoingBackKeepsHostsAndRevocations(t *testing.T) {
 	}
 
 	startWith(rig.Lull())
-	joinAnew() // the changelog restarts the agents before it adds coordinators
 	rig.Check(t, fleet.AddCoordinators(t.Context(), 2))
 	joinAnew()
 	admin.Do("enable", "1")

@@ -2,7 +2,6 @@ package sharing
 
 import (
 	"errors"
-	"os"
 	"strings"
 	"testing"
 
@@ -37,21 +36,26 @@ func TestALoneCoordinatorAdmitsNoUserBeforeEveryHostHasCalled(t *testing.T) {
 	c.awaitRefusal(c.Hosts[1])
 }
 
-func TestNoCoordinatorJoinsALoneOneBeforeEveryHostHasCalled(t *testing.T) {
+func TestCoordinatorsThatJoinALoneOneAdmitNoUserBeforeEveryHostHasCalled(t *testing.T) {
 	t.Parallel()
 	c := countersOn(t, 2)
 	ada := c.Invite("ada", api.RoleDebug)
-	c.returnAsStaleAsFirstHost(t, func() {})
-	rig.Check(t, c.StartCoordinators(t.Context(), 1))
-	c.awaitStatus("the newcomer is told to wait", func(s api.Status) bool {
-		if len(s.Coordinators) > 1 {
-			t.Fatal("it has joined")
+	crashAgent(t, c.Hosts[1])
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitProcesses(1)
+	rig.Check(t, c.AddCoordinators(t.Context(), 2))
+	says := func(want string) func() bool {
+		return func() bool {
+			_, err := ada.Run(t.Context(), "status")
+			if err == nil && want != "" {
+				t.Fatal("the user is admitted")
+			}
+			return err == nil || want != "" && strings.Contains(err.Error(), want)
 		}
-		return strings.Contains(string(rig.Must(os.ReadFile(c.Coordinators[1].Home+".log"))), "waits for h2")
-	})
-	ada.Refused("waits for h2", "status")
-	c.Admin.Do("forget", "h2")
-	c.awaitStatus("it has joined", func(s api.Status) bool { return len(s.Coordinators) == 2 })
+	}
+	rig.Until(t, "the user is told to wait", says("waits for h2"))
+	rig.Check(t, c.Hosts[1].Restart())
+	rig.Until(t, "the user is admitted", says(""))
 }
 
 func TestAnOldDiskWhoseOnlyHostIsAsStaleAdmitsNoRevokedUser(t *testing.T) {
@@ -111,7 +115,6 @@ func TestAFounderWhoseOnlyHostIsAsStaleConfirmsNothing(t *testing.T) {
 	own := rig.User{Client: c.Coordinator.Client, T: t}
 	c.Invite("ada", api.RoleDebug)
 	c.returnAsStaleAsFirstHost(t, func() {
-		c.Admin.Do("forget", "h1") // or else the others would wait for it
 		rig.Check(t, c.AddCoordinators(t.Context(), 2))
 		for _, d := range c.Coordinators {
 			d.Crash()

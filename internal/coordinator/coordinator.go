@@ -113,7 +113,10 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 		return err
 	}
 	c.openRoster(config, m.port, outdated)
-	m.unheard.Store(new(c.unheard))
+	if err := c.roster.RecallDoubt(); err != nil {
+		return err
+	}
+	m.keepDoubt.Store(new(c.roster.KeepDoubt))
 	recalled := c.orders.Get() // the key's file may have had later revocations than the database
 	c.orders.Remove(func(_ int, intent hostapi.Intent) bool { return c.tickets.IsByRevoked(intent, recalled) })
 

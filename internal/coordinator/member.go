@@ -37,18 +37,18 @@ import (
 // A member is what a coordinator's process has whether it leads or not.
 type member struct {
 	*replica.Member
-	config   Config
-	port     endpoint.Endpoint
-	address  string // where others reach it
-	issuer   *ticket.Issuer
-	front    front
-	mirror   *blobs.Mirror
-	floor    atomic.Pointer[floor.Floor]     // the present term's
-	hosts    atomic.Pointer[hosts.Table]     // likewise
-	unheard  atomic.Pointer[func() []string] // likewise: the hosts that may yet show that the disk is old
-	inPause  atomic.Int32                    // commands that began in a pause, and are under way
-	mayBeOld bool                            // the disk, as far as the next term knows
-	outdated atomic.Pointer[string]          // why the disk is old, from the term that has found that out
+	config    Config
+	port      endpoint.Endpoint
+	address   string // where others reach it
+	issuer    *ticket.Issuer
+	front     front
+	mirror    *blobs.Mirror
+	floor     atomic.Pointer[floor.Floor]  // the present term's
+	hosts     atomic.Pointer[hosts.Table]  // likewise
+	keepDoubt atomic.Pointer[func() error] // likewise
+	inPause   atomic.Int32                 // commands that began in a pause, and are under way
+	mayBeOld  bool                         // the disk, as far as the next term knows
+	outdated  atomic.Pointer[string]       // why the disk is old, from the term that has found that out
 }
 
 // Run serves until ctx ends. If a file turns out to be damaged, it starts afresh on the same port.
@@ -180,14 +180,14 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 	peer := m.issuer.Issue("", access.Coordinator)
 	m.Member, err = replica.Open(replica.Config{
 		State: db, LogPath: h.CoordinatorLog(), Address: m.address, Seeds: seeds,
-		Dial:         func(address string) *rpc.Client { return rpc.NewClient(address, peer.Coordinator, peer.Secret) },
-		Guard:        access.CoordinatorsOnly(m.issuer),
-		Unanswered:   m.hail,
-		CheckRoom:    m.checkRoom,
-		Hosts:        m.countHosts,
-		IsPaused:     m.needsTerm,
-		MissingEra:   restore.MissingEra,
-		CheckCompany: m.checkCompany,
+		Dial:          func(address string) *rpc.Client { return rpc.NewClient(address, peer.Coordinator, peer.Secret) },
+		Guard:         access.CoordinatorsOnly(m.issuer),
+		Unanswered:    m.hail,
+		CheckRoom:     m.checkRoom,
+		Hosts:         m.countHosts,
+		IsPaused:      m.needsTerm,
+		MissingEra:    restore.MissingEra,
+		BeforeCompany: m.beforeCompany,
 	})
 	m.front.member, m.front.isIssued, m.front.toLeader = m.Member, m.isIssued, rpc.NewTransport(peer.Coordinator)
 	return err
@@ -255,17 +255,13 @@ func (m *member) isPaused() bool {
 	return present != nil && present.State().State != api.Running
 }
 
-// checkCompany keeps a second coordinator waiting as long as users must.
-func (m *member) checkCompany() error {
-	unheard := m.unheard.Load()
-	if unheard == nil {
+// beforeCompany lets the term store what it doubts, before a second coordinator ends it.
+func (m *member) beforeCompany() error {
+	keep := m.keepDoubt.Load()
+	if keep == nil {
 		return rpc.Errorf(rpc.Unavailable, "the coordinator is starting")
 	}
-	if names := (*unheard)(); len(names) > 0 {
-		return rpc.Errorf(rpc.Conflict, "the only coordinator has restarted, and cannot tell whether its disk is old until each of its hosts has called; "+
-			"run `lull forget` in its home for those that are gone (it waits for %s)", hosts.NameSome(names))
-	}
-	return nil
+	return (*keep)()
 }
 
 // checkRoom fails while no snapshot would fit.

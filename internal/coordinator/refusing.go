@@ -24,7 +24,7 @@ func (m *member) serveTerm(shutdown context.Context, term *replica.Term) error {
 	defer context.AfterFunc(term.Ctx, end)()
 	defer m.floor.Store(nil)
 	defer m.hosts.Store(nil)
-	defer m.unheard.Store(nil)
+	defer m.keepDoubt.Store(nil)
 	why, err := store.Read(term.DB, restore.Outdated)
 	if err != nil {
 		return err
@@ -50,7 +50,7 @@ func (m *member) refuse(ctx context.Context, term *replica.Term, why string) (er
 	term.DB.Post(restore.NoteAuditEnd, func(error) {}) // the disk reports its own trouble
 	audit.Salvage()
 	m.mayBeOld = true
-	m.unheard.Store(new(func() []string { return nil })) // the state itself says that it is old
+	m.keepDoubt.Store(new(func() error { return nil })) // the state itself says that it is old
 	tickets := &access.Tickets{Issuer: m.issuer, Recoveries: new(roster.Recoveries)}
 	tickets.Orders, err = intents.Open(term.DB, tickets.OwnFleet(), tickets.TagKey())
 	if err != nil {

@@ -3,6 +3,8 @@
 - **Found by:** a model tester of the coordinators.
 - **How it showed:** A lone coordinator returned with an old disk, while the host that knew of a revocation was away. It rightly refused the user, until two more coordinators were added.
 - **Cause:** Only a lone term doubts its disk, and a join ends that term.
-- **Fix:** A second coordinator waits [as long as users do](restore-admits-revoked.md), and logs for which hosts.
-- **Cost:** After a restart, a restore or `--alone`, no coordinator can be added until every host has called or is forgotten. A founder whose hosts are all gone must be started without its ticket to forget them.
-- **Test:** `TestNoCoordinatorJoinsALoneOneBeforeEveryHostHasCalled`.
+- **Fix:** Before the join it stores which hosts it still awaits. Every later leader [refuses users](restore-admits-revoked.md) until those have called or are forgotten.
+- **Undone:** At first the second coordinator itself had to wait. That blocked a fleet that grew to three while a host was down.
+- **Cost:** Adding coordinators no longer ends the users' wait.
+- **Left:** The coordinator's own user can change the old state meanwhile, as on a lone one with no ticket.
+- **Test:** `TestCoordinatorsThatJoinALoneOneAdmitNoUserBeforeEveryHostHasCalled`.

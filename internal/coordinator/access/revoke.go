@@ -92,7 +92,7 @@ func (c *Tickets) refuseUnvouched(claim ticket.Claim) error {
 		return nil
 	}
 	orders := c.Orders.Get()
-	if unheard := c.Recoveries.Awaited(orders, c.Hosts); len(unheard) > 0 {
+	if unheard := c.Recoveries.AwaitedByUsers(orders, c.Hosts); len(unheard) > 0 {
 		return rpc.Errorf(rpc.Unavailable, "the coordinator has restarted, and cannot tell which tickets still hold until each of its hosts has called; "+
 			"try again, or run `lull forget` in the coordinator's home for those that are gone (it waits for %s)", hosts.NameSome(unheard))
 	}

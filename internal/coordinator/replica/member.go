@@ -55,8 +55,8 @@ type Config struct {
 	Unanswered func(address string)
 	// IsPaused, if set, reports whether the end of a term would end a pause. A lone member then waits with starting or ending its log.
 	IsPaused func() bool
-	// CheckCompany, if set, fails while a lone member's state may be old. Nobody would doubt it once another had joined.
-	CheckCompany func() error
+	// BeforeCompany, if set, must succeed before a lone term ends for a second member.
+	BeforeCompany func() error
 	// Hosts, if set, counts the hosts that are in touch with the present term.
 	Hosts func() int
 	// CheckRoom, if set, fails while the disk has no room for what a leader must store.

@@ -118,8 +118,8 @@ func (t *Term) makeRoom(address string, newcomer answer) error {
 	if t.member.isPaused() {
 		return rpc.Errorf(rpc.Conflict, "the fleet is paused, and its second coordinator joins once it runs again")
 	}
-	if check := t.member.config.CheckCompany; check != nil {
-		if err := check(); err != nil {
+	if prepare := t.member.config.BeforeCompany; prepare != nil {
+		if err := prepare(); err != nil {
 			return err
 		}
 	}

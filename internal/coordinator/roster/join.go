@@ -125,6 +125,7 @@ func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, addres
 		return nil, err
 	}
 	r.noteRejoined(link.ID)
+	r.endDoubt(link.ID)
 	r.config.Hosts.Add(link, request.Inventory)
 	r.config.Clock.Join(hostapi.ClockID(link.ID), address)
 	return link, nil

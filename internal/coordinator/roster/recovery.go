@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,8 @@ type Recoveries struct {
 	vouched atomic.Bool // some host from before has found nothing missing
 	called  atomic.Bool // some host has called
 	sure    atomic.Bool // every host from before has found nothing missing, or is off the roster
+
+	inherited sync.Map // of host ids: see unheardHosts
 }
 
 // Await waits until the hosts have had time to join.
