@@ -14,7 +14,7 @@ import (
 // Only the status that fasthttp sends is a failure. If nothing can replace it, the stop is still in the code that set it.
 func checkReplacedStatus(f *tiesFleet) {
 	f.Admin.Do("break", "ties", "error")
-	for _, test := range []struct{ path, code string }{{"/fast/replaced", "500"}, {"/fast/kept", "503"}, {"/fast/deferred", "502"}} {
+	for _, test := range []struct{ path, code string }{{"/fast/replaced", "500"}, {"/fast/kept", "503"}, {"/fast/deferred", "502"}, {"/fast/wrapped", "503"}} {
 		cached, failed := f.post("/fast/cached"), f.post(test.path)
 		f.Admin.Wait()
 		if path, code := f.Admin.Print("path"), f.Admin.Print("code"); path != `"`+test.path+`"` || code != test.code {
@@ -22,6 +22,13 @@ func checkReplacedStatus(f *tiesFleet) {
 		}
 		if frames := rig.Ask[api.Stack](f.Admin, "stack").Frames; test.code == "500" && !hasFunction(frames, "main.replaceStatus") {
 			f.t.Errorf("the code that set the status has returned:%s", describe(frames))
+		}
+		if t := f.t; test.path == "/fast/wrapped" {
+			var lost error
+			if !hasFunction(rig.Ask[api.Stack](f.Admin, "stack").Frames, "main.refuse") {
+				lost = errors.New("the code that set the status has returned")
+			}
+			knownbug.Expect(t, "fasthttp-error-lacks-wrapped-handler", lost)
 		}
 		f.Admin.Do("continue")
 		cached()

@@ -65,6 +65,7 @@ started-loop false
 started-helper false
 started-callback false
 started-for-itself true
+background-job true
 started-child-has-no-tag true
 allocations 0
 refused-question true
@@ -93,7 +94,7 @@ kafkago-try-2 true
 			must.Succeed(t, input.Close())
 			err = cmd.Wait()
 			got := out.String()
-			for _, way := range []string{"decorated", "own-type", "function", "literal", "parent-in-job"} {
+			for _, way := range []string{"decorated", "own-type", "function", "literal", "parent-in-job", "background-job"} {
 				got = expectFalse(got, way, func(showed error) { knownbug.Expect(t, "indirect-code-loses-tag", showed) })
 			}
 			for _, way := range []string{"timed-batch-has-no-tag", "returned-batch-has-no-tag", "channel-batch-has-no-tag"} {

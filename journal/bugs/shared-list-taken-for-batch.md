@@ -1,8 +1,11 @@
 # A table of routes was taken for a batch
 
+Partly fixed.
+
 - **Found by** a model tester of [the fix for flushed batches](batched-work-credited-to-last-message.md), which brought it.
 - **How it showed.** Requests lost their tags behind a list of routes, connections, subjects or observers, so `--mine` missed them.
 - **Cause.** Any function that emptied the list, such as `Close`, made each use of it a flush.
 - **Fix.** Only the items that are read by the function which empties the list count.
 - **Cost.** A batch that one function sends and another empties is credited to its flusher again.
-- **Test.** `TestOnlyWorkOnAListThatCallersShareIsAFlush` in internal/weave/keep.
+- **Open.** A table that its own getter empties or prunes still counts, as does one request's list with a limit. No further fix has been tried.
+- **Tests.** `TestOnlyWorkOnAListThatCallersShareIsAFlush` in internal/weave/keep. `TestATableThatItsGetterEmptiesIsNoBatch` is expected to fail.

@@ -1,8 +1,12 @@
 package keep
 
 import (
+	"errors"
 	"strings"
 	"testing"
+
+	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/base/must"
 )
 
 func TestOnlyWorkOnAListThatCallersShareIsAFlush(t *testing.T) {
@@ -34,4 +38,18 @@ func TestOnlyWorkOnAListThatCallersShareIsAFlush(t *testing.T) {
 			t.Errorf("%q: want flushes=%v, got %v and %s", source, flushes, err, added[0])
 		}
 	}
+}
+
+func TestATableThatItsGetterEmptiesIsNoBatch(t *testing.T) {
+	added, _, err := editsOf(`func work(string)
+var idle []string
+func put(s string) { idle = append(idle, s) }
+func get(isStale bool) string { if isStale { idle = nil; return "" }; return idle[0] }
+func f() { work(get(false)) }`)
+	must.Succeed(t, err)
+	var lost error
+	if strings.Contains(added[0], "lullFlushes(true)") {
+		lost = errors.New("to use an item of the table is a flush")
+	}
+	knownbug.Expect(t, "shared-list-taken-for-batch", lost)
 }

@@ -82,28 +82,30 @@ json.Unmarshal(m.Data, &o)
 
 func TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept(t *testing.T) {
 	for turn, ends := range map[string]bool{
-		"heap.Push(&ranks, o)\nwork(heap.Pop(&ranks).(order).user)":                    true,
-		"work(waiting.take().user)\nwaiting.put(o)":                                    true,
-		"work(text.String())\nfmt.Fprint(&text, o.user)":                               true,
-		"work(text.String())\njson.NewEncoder(&text).Encode(o)":                        true,
-		"work(previous.user)\njson.Unmarshal(m.Data, &previous)":                       true,
-		"json.Unmarshal(m.Data, &batch[1])\nwork(batch[0].user)":                       true,
-		"notify(&previous, o.user)\nwork(o.user)":                                      false,
-		"work(report.text)\nlayout.Execute(&report, o)":                                true,
-		"counts[o.user]++\nfor user := range counts { work(user) }":                    true,
-		"counts[o.user]++\nwork(fmt.Sprint(counts[o.user], len(counts)))":              false,
-		"tries[o.user]++\nif !tries.over(o.user) { work(o.user) }":                     false,
-		"tries[o.user]++\nif !isOver(tries, o.user) { work(o.user) }":                  false,
-		"tries[o.user]++\nwork(fmt.Sprint(tries))":                                     true,
-		"tries[o.user]++\nnotify(tries, o.user)":                                       true,
-		"tries[o.user]++\nfunc(t tally) { for k := range t { work(k) } }(tries)":       true,
-		"work(previous.user)\nprevious = order{user: string(m.Data)}":                  true,
-		"work(previous.user)\nprevious = order{user: \"none\"}":                        false,
-		"work(previous.user)\nvar x order\nx.user = o.user\nprevious = x":              true,
-		"work(previous.user)\nvar x order\nx.user = \"none\"\nprevious = x":            false,
-		"work(report.text)\nx := new(page)\nx.Write(m.Data)\nreport = *x":              true,
-		"work(shop.name)\nvar b bytes.Buffer\nb.Write(m.Data)\nshop.name = b.String()": true,
-		"work(swap(o).user)": true,
+		"heap.Push(&ranks, o)\nwork(heap.Pop(&ranks).(order).user)":                       true,
+		"work(waiting.take().user)\nwaiting.put(o)":                                       true,
+		"work(text.String())\nfmt.Fprint(&text, o.user)":                                  true,
+		"work(text.String())\njson.NewEncoder(&text).Encode(o)":                           true,
+		"work(previous.user)\njson.Unmarshal(m.Data, &previous)":                          true,
+		"json.Unmarshal(m.Data, &batch[1])\nwork(batch[0].user)":                          true,
+		"notify(&previous, o.user)\nwork(o.user)":                                         false,
+		"work(report.text)\nlayout.Execute(&report, o)":                                   true,
+		"counts[o.user]++\nfor user := range counts { work(user) }":                       true,
+		"counts[o.user]++\nwork(fmt.Sprint(counts[o.user], len(counts)))":                 false,
+		"tries[o.user]++\nif !tries.over(o.user) { work(o.user) }":                        false,
+		"tries[o.user]++\nif !isOver(tries, o.user) { work(o.user) }":                     false,
+		"tries[o.user]++\nwork(fmt.Sprint(tries))":                                        true,
+		"tries[o.user]++\nnotify(tries, o.user)":                                          true,
+		"tries[o.user]++\nfunc(t tally) { for k := range t { work(k) } }(tries)":          true,
+		"work(previous.user)\nprevious = order{user: string(m.Data)}":                     true,
+		"work(previous.user)\nprevious = order{user: \"none\"}":                           false,
+		"work(previous.user)\nvar x order\nx.user = o.user\nprevious = x":                 true,
+		"work(previous.user)\nvar x order\nx.user = \"none\"\nprevious = x":               false,
+		"work(report.text)\nx := new(page)\nx.Write(m.Data)\nreport = *x":                 true,
+		"work(shop.name)\nvar b bytes.Buffer\nb.Write(m.Data)\nshop.name = b.String()":    true,
+		"work(shop.name)\nencoder.Encode(o)\nshop.name = text.String()\ntext.Reset()":     true,
+		"fmt.Println(&day)\nday.last = o":                                                 false,
+		"work(swap(o).user)":                                                              true,
 		"var old order\ntakeInto(&old)\nwork(old.user)\nprevious = o":                     true,
 		"var own order\ndecodeInto(&own, m.Data)\nwork(own.user)\nprevious = o":           false,
 		"counts[o.user] += 2\nfor user := range counts { work(user) }":                    true,
@@ -141,6 +143,7 @@ func TestKeptDataEndsTheWorkOnAMessageHoweverItWasKept(t *testing.T) {
 func TestATurnThatKeepsNoOthersDataStaysWithItsMessage(t *testing.T) {
 	for _, turn := range []string{
 		"tries[o.user]++\nif !isOver(tries, o.user) { work(o.user) }\nfor range (tally{}) {}",
+		"counts[o.user] += 2\nwork(fmt.Sprint(counts[\"all\"]))\nfor range (map[string]int{}) {}",
 		"http.Handle(o.user, &shop)\nwork(shop.name)",
 		"work(orders.get(o.user).user)\norders.set(o.user, o)",
 	} {
@@ -152,26 +155,12 @@ func TestATurnThatKeepsNoOthersDataStaysWithItsMessage(t *testing.T) {
 	}
 }
 
-func TestABufferThatIsResetAfterUseKeepsItsTurnsMessage(t *testing.T) {
-	for turn, ends := range map[string]bool{
-		"encoder.Encode(o)\nwork(text.String())\ntext.Reset()":                                            false,
-		"if err := encoder.Encode(o); err != nil { continue }\nwork(text.String())\ntext.Reset()":         false,
-		"if err := encoder.Encode(o); err == nil { continue }\nwork(text.String())\ntext.Reset()":         true,
-		"encoder.Encode(o)\nif text.Len() < 99 { continue }\nwork(text.String())\ntext.Reset()":           true,
-		"encoder.Encode(o)\nif text.Len() > 99 { work(text.String()); text.Reset() }":                     true,
-		"encoder.Encode(o)\nwork(text.String())\ntext.Reset()\nencoder.Encode(o)":                         true,
-		"defer encoder.Encode(o)\nwork(text.String())\ntext.Reset()":                                      true,
-		"json.NewEncoder(buffered).Encode(o)\nfmt.Fprint(buffered, o)\nwork(text.String())\ntext.Reset()": true,
-		"encoder = json.NewEncoder(buffered)\nencoder.Encode(o)\nwork(text.String())\ntext.Reset()":       true,
+func TestAReusedBufferOrSlotKeepsItsTurnsMessage(t *testing.T) {
+	for _, turn := range []string{
+		"encoder.Encode(o)\nwork(text.String())\ntext.Reset()",
+		"encoder.Encode(o)\nio.Copy(os.Stderr, &text)",
+		"batch[1].user = string(m.Data)\nfunc(*order) {}(&batch[1])",
 	} {
-		if added := editsOfTurn(t, turn); strings.Contains(added, "lullDrop()") != ends {
-			t.Errorf("%q: want ends=%v, got %s", turn, ends, added)
-		}
-	}
-}
-
-func TestADrainedBufferOrALentSlotKeepsItsTurnsMessage(t *testing.T) {
-	for _, turn := range []string{"encoder.Encode(o)\nio.Copy(os.Stderr, &text)", "batch[1].user = string(m.Data)\nfunc(*order) {}(&batch[1])"} {
 		var lost error
 		if strings.Contains(editsOfTurn(t, turn), "lullDrop()") {
 			lost = fmt.Errorf("%q ends the work on its message", turn)

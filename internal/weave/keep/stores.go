@@ -59,7 +59,6 @@ type write struct {
 	from        []cell
 	place, root cell
 	list        cell // the place is a field of one of its elements
-	emptied     cell // a buffer that the same turn is sure to empty
 	isWhole     bool // the place is the root itself
 }
 
@@ -218,7 +217,7 @@ func (r flowReader) visit(node ast.Node, around []ast.Node) bool {
 	case *ast.CallExpr:
 		r.call(node)
 		r.noteCallOfValue(node)
-		r.pour(node, around)
+		r.pour(node)
 		r.listWithin(node)
 	case *ast.CompositeLit:
 		r.structure(node)

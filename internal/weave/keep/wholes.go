@@ -5,15 +5,19 @@ package keep
 import (
 	"go/ast"
 	"go/types"
+	"regexp"
 	"slices"
 
 	"golang.org/x/tools/go/types/typeutil"
 )
 
+// passiveCall matches the functions that only log a value or hold it.
+var passiveCall = regexp.MustCompile(`^(\(\*?)?(context\.|log\.|log/slog\.|fmt\.(Print|Errorf))`)
+
 // wholesGiven returns the arguments that a function of another package takes as values of any type.
 func wholesGiven(info *types.Info, call *ast.CallExpr, ownPath string) (wholes []ast.Expr) {
 	callee, ok := typeutil.Callee(info, call).(*types.Func)
-	if !ok || callee.Pkg() == nil || callee.Pkg().Path() == ownPath {
+	if !ok || callee.Pkg() == nil || callee.Pkg().Path() == ownPath || passiveCall.MatchString(callee.FullName()) {
 		return nil
 	}
 	for i, argument := range call.Args {

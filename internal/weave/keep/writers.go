@@ -6,10 +6,7 @@ import (
 	"go/ast"
 	"go/token"
 	"go/types"
-	"slices"
 	"strings"
-
-	"golang.org/x/tools/go/types/typeutil"
 )
 
 // writers has what tells which buffers a call may add to.
@@ -56,43 +53,16 @@ func isWriter(typ types.Type) bool {
 	return method != nil
 }
 
-func (r flowReader) pour(call *ast.CallExpr, around []ast.Node) {
+func (r flowReader) pour(call *ast.CallExpr) {
 	into := r.writersGiven(call)
 	if method, ok := call.Fun.(*ast.SelectorExpr); ok && r.Selections[method] != nil {
 		into = append(into, method.X)
 	}
 	for _, writer := range into {
 		for _, argument := range call.Args {
-			w := write{from: r.sources(argument), place: cellOf(r.Info, writer), root: cellOf(r.Info, rootOf(writer))}
-			w.emptied = r.emptiedAfter(call, around)
-			r.poured = append(r.poured, w)
+			r.poured = append(r.poured, write{from: r.sources(argument), place: cellOf(r.Info, writer), root: cellOf(r.Info, rootOf(writer))})
 		}
 	}
-}
-
-// emptiedAfter returns the buffer that is sure to be emptied after a call of a JSON encoder. That keeps nothing back, and writes nothing if it fails.
-func (r flowReader) emptiedAfter(call *ast.CallExpr, around []ast.Node) cell {
-	if callee := typeutil.StaticCallee(r.Info, call); callee == nil || callee.FullName() != "(*encoding/json.Encoder).Encode" {
-		return token.NoPos
-	}
-	last := len(around) - 1
-	if test, ok := around[last-1].(*ast.IfStmt); ok && test.Init == around[last] && test.Else == nil && types.ExprString(test.Cond) == "err != nil" {
-		last--
-	} else if !is[*ast.ExprStmt](around[last]) && !is[*ast.AssignStmt](around[last]) {
-		return token.NoPos
-	}
-	list := statementsOf(around[last-1])
-	for _, stmt := range list[slices.Index(list, around[last].(ast.Stmt))+1:] {
-		if buffer := emptiedBy(stmt); buffer != nil && !is[*ast.IndexExpr](buffer) {
-			return cellOf(r.Info, buffer)
-		}
-		for node := range ast.Preorder(stmt) {
-			if is[*ast.BranchStmt](node) || is[*ast.ReturnStmt](node) || loopBodyOf(node) != nil {
-				return token.NoPos
-			}
-		}
-	}
-	return token.NoPos
 }
 
 // emptiedBy returns x for the statements x.Reset() and x.Truncate(0), and otherwise nil.
@@ -115,7 +85,7 @@ func (f *flows) writeToBuffers() {
 			inner[w.place] = f.writersWithin(w.place)
 		}
 		for c := range inner[w.place] {
-			if root, ok := f.buffers[c]; ok && (c != w.emptied || len(inner[w.place]) > 1) {
+			if root, ok := f.buffers[c]; ok {
 				f.writes = append(f.writes, write{from: w.from, place: c, root: root}, write{from: w.from, place: c, root: w.root})
 			}
 		}

@@ -52,6 +52,14 @@ func showStartedConsumers(receive func() any) {
 		}
 		check(publish(ctx))
 	}))
+	show("background-job", inLoop(func(ctx context.Context, events chan *nats.Msg) {
+		for m := range events { // it waits for one of its own
+			if len(m.Data) == 0 {
+				check(passOn(ctx, m.Data))
+				return
+			}
+		}
+	}))
 	fmt.Println("started-child-has-no-tag", !hasTag(inLoop(func(ctx context.Context, messages chan *nats.Msg) {
 		for m := range messages {
 			data := m.Data
