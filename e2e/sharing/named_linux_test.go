@@ -44,7 +44,7 @@ func TestAHostIsNamedAsSoonAsItsCallsAreCut(t *testing.T) {
 		t.Error("the list lacks the hit, and has no note")
 	}
 	c.Network.Reset()
-	c.awaitWholeList(1)
+	c.awaitWholeList()
 }
 
 func TestAFarHostIsNotCalledSilent(t *testing.T) {
@@ -54,7 +54,7 @@ func TestAFarHostIsNotCalledSilent(t *testing.T) {
 	<-c.send(0, "word", "")
 	c.Network.Set(c.Hosts[0].Name, fleettest.Conditions{Delay: 300 * time.Millisecond})
 	defer c.Network.Reset()
-	c.awaitWholeList(1)
+	c.awaitWholeList()
 }
 
 func TestTheFirstListAfterAnOutageNamesAHostWhosePassesWaitForAReader(t *testing.T) {
@@ -80,7 +80,7 @@ func TestTheFirstListAfterAnOutageNamesAHostWhosePassesWaitForAReader(t *testing
 		t.Errorf("the list has %d hits, and no note", len(list.Hits))
 	}
 	startReader()
-	c.awaitWholeList(1)
+	c.awaitWholeList()
 }
 
 func TestAHostWhosePassesWaitForTheirNumbersIsNamed(t *testing.T) {
@@ -96,14 +96,14 @@ func TestAHostWhosePassesWaitForTheirNumbersIsNamed(t *testing.T) {
 	}
 	c.awaitNote("passes on host h1 wait for a reader or for their numbers")
 	c.Network.Reset()
-	c.awaitWholeList(1)
+	c.awaitWholeList()
 }
 
-func (c counters) awaitWholeList(hits int) {
+func (c counters) awaitWholeList() {
 	c.Admin.T.Helper()
-	rig.Until(c.Admin.T, "the list has the hits, and no note", func() bool {
+	rig.Until(c.Admin.T, "the list has its one hit, and no note", func() bool {
 		list, _ := fleettest.Ask[api.HitList](c.Admin.T.Context(), c.Client, "hits")
-		return len(list.Hits) == hits && len(list.Notes) == 0
+		return len(list.Hits) == 1 && len(list.Notes) == 0
 	})
 }
 
