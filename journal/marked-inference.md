@@ -64,7 +64,7 @@ On the fifth release, four such programs showed eight of those bugs: six of `set
 of several lines, though the generator has those shapes. It has none for the bugs that need a call in an expression.
 
 With the fixes, the default builds of 60 programs from seed 6110000 had no wrong answer. Two later ones blamed a `set`, as an initialiser of the program's could be hit before the record began. That was the generator's fault, and is mended.
-A run of 1,000 programs has not been made.
+Then 1,000 programs from seeds of 62000000 up had no unmarked wrong answer: 750 ordinary ones, 110 of idioms, and 140 for 37,383 steps. Forty had every kind of build, and the rest the default one. One line that was marked as inferred missed its hit.
 
 Twelve ordinary programs, from seed 6100000, show what the fixes cost. With `--debug-main` or a plain build, no count differed.
 

@@ -10,4 +10,7 @@ Found by a model tester of values, expressions and steps.
 
 **Cost.** None.
 
+**Left.** In 2 of 58 runs on busy cores, the steps still did not reach a waiter that went on to sleep. One ended in the runtime, and said that the goroutine was ending.
+The likely cause was only read: `isFinishing` still counts the frames above `Goexit`, so a waiter that runs first is let go on. Leaving them out would pass over deferred calls that have yet to run. Nothing was built.
+
 **Test.** `TestStepsOutOfFramesThatDoNotReturn` in e2e/stepping.
