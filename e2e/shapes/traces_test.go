@@ -97,9 +97,9 @@ func TestAStopHasItsTraceThoughItsAgentRestarts(t *testing.T) {
 	agent := rig.Must(o.Hosts[1].AgentPID(t.Context()))
 	rig.Halt(t, agent)
 	id, sent := o.sendDetached()
-	time.Sleep(30 * time.Millisecond) // the stall itself
-	o.Network.CutCalls("h2")          // so that the next agent meets the hit before it has joined
-	rig.Check(t, syscall.Kill(agent, syscall.SIGKILL))
+	time.Sleep(30 * time.Millisecond)        // the stall itself
+	o.Network.CutCalls("h2")                 // so that the next agent meets the hit before it has joined
+	_ = syscall.Kill(agent, syscall.SIGKILL) // its watchdog may have been first
 	time.Sleep(400 * time.Millisecond)
 	o.Network.Heal()
 	if hit := o.firstHit(); hit.Kind == api.HitStop {

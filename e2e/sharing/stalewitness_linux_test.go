@@ -58,6 +58,44 @@ func TestCoordinatorsThatJoinALoneOneAdmitNoUserBeforeEveryHostHasCalled(t *test
 	rig.Until(t, "the user is admitted", says(""))
 }
 
+func TestCoordinatorsThatJoinAnOldDiskAdmitUsersOnlyIfItsHostIsForgotten(t *testing.T) {
+	t.Parallel()
+	for name, isForgotten := range map[string]bool{"forgotten": true, "returns": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := countersOn(t, 2)
+			ada := c.Invite("ada", api.RoleDebug)
+			refusal := func() error {
+				_, err := ada.Run(t.Context(), "status")
+				return err
+			}
+			c.returnAsStaleAsFirstHost(t, func() {
+				if !isForgotten {
+					c.Admin.Do("revoke", "ada")
+				}
+			})
+			rig.Check(t, c.AddCoordinators(t.Context(), 2))
+			rig.Until(t, "the user is told to wait", func() bool {
+				err := refusal()
+				if err == nil {
+					t.Fatal("the user is admitted")
+				}
+				return strings.Contains(err.Error(), "waits for h2")
+			})
+			if isForgotten {
+				c.Admin.Do("forget", "h2")
+				rig.Until(t, "the user is admitted", func() bool { return refusal() == nil })
+				return
+			}
+			rig.Check(t, c.Hosts[1].Restart())
+			c.awaitRefusal(c.Hosts[1])
+			if refusal() == nil {
+				t.Error("the revoked user is admitted")
+			}
+		})
+	}
+}
+
 func TestAnOldDiskWhoseOnlyHostIsAsStaleAdmitsNoRevokedUser(t *testing.T) {
 	t.Parallel()
 	c := countersOn(t, 1)

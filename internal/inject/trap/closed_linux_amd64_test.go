@@ -63,6 +63,7 @@ func TestEveryMethodMayRunDuringAndAfterClose(t *testing.T) {
 	isClosed.Store(true)
 	ended.Wait()
 	must.Succeed(t, err)
+	must.Succeed(t, x.Close())
 	if found := x.UnguardedSince([]string{"/guarded.so"}); found != "" || x.Head() != 0 {
 		t.Errorf("a closed process has the library %q, and %d hits", found, x.Head())
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -41,8 +42,10 @@ func TestAProbeThatCannotStartRestartsNothing(t *testing.T) {
 		got := "passed"
 		if errors.Is(err, errNotStarted) {
 			got = "not started"
-		} else if err != nil {
+		} else if errors.As(err, new(*exec.ExitError)) || errors.Is(err, os.ErrNotExist) {
 			got = "failed"
+		} else if err != nil {
+			got = "broken"
 		}
 		if got != test.want {
 			t.Errorf("a %s probe of %q has %s (%v), want %s", test.kind, test.commands, got, err, test.want)
