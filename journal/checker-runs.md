@@ -190,3 +190,11 @@ Seed 41 flagged `skew-failing` 52 times, by up to 19.6 ms, after `empty-disk-age
 
 Seed 42 ended with `full-rate` at 0.47. Its likely cause comes only from reading. Fifty agents on one machine need ten idle cores not to be crowded, so on twelve threads any use over 70% is.
 The lasting logpoints then put the brake on, and a load that was read at the full rate stands for 10 s under it. That is [what four cores do to a small fleet](bugs/rate-tests-need-spare-cores.md). `lull status` would name that work.
+
+## The sixth release's last checks
+
+A model tester of the core recorded clients with a driver and a judge of its own. Hosts and coordinators were killed, stopped and cut off, and came back with the same, an old, an empty, a damaged, a full or a stalled disk.
+At 5a0fa597, 26 runs had 526 faults, 48,975 requests, 32,122 commands and 119,571 hits. No confirmed hit was lost or doubled, and no stack or value was wrong. [One list lacked hits that waited](bugs/first-list-lacks-logpoints.md).
+
+Another ran it at 72fb0edf, with 97 faults, 6,231 commands and 13,169 hits. The judge had four alarms. Two were false, since an expired hold had cleared that breakpoint. Two were for commands that failed while a lone coordinator was stopped, and did not say that they might have taken effect. They were probably never sent, which was not traced.
+Neither judged elections, aborts or lost writes.

@@ -27,3 +27,19 @@ The guess was wrong. A large jump is a wait for a core that had begun before the
 Nothing was changed. These runs are too few to say whether arming, which comes just before each hit here, makes such waits more common.
 
 Shortening the rise after `continue` from 75 to 28 ms was not built. The part after a resume already reaches 3.6 ms, and a thread would then see 5 ms after a wait of 25 ms, where it now takes 51.
+
+## The sixth release
+
+The same command ran with `--stops 20`, eleven times for each commit, in turn, on machines of 32 threads with no other work. These are each run's figures, in ms, in order.
+
+| | 271bf329 | 5ab259ac |
+|---|---|---|
+| Largest jump | 17.7, 6.4, 14.9, 9.0, 3.9, 5.9, 8.0, 3.8, 7.2, 5.8, 5.5 | 32.7, 22.4, 10.4, 19.9, 16.1, 12.7, 5.2, 8.5, 21.0, 4.3, 3.2 |
+| CPU seconds that the machine waited for its host | 43, 5, 16, 7, 4, 5, 1, 2, 23, 2, 2 | 6, 9, 8, 8, 24, 4, 1, 3, 14, 1, 1 |
+| Hit to stack, median | 80, 55, 57, 68, 51, 56, 51, 54, 66, 51, 51 | 80, 81, 75, 73, 79, 72, 64, 73, 78, 65, 65 |
+
+No service noticed a pause. The first three runs' waits include a test of throughput.
+The newer commit's jumps were larger in seven pairs. In the last two, which were among the quietest, they were under 5 ms. A stack takes it about 14 ms longer on a quiet machine.
+
+The checker counted more pauses than there were stops in nine of its runs, against three. The last three pairs also listed their pauses. The five extra ones there lasted 7 to 9 ms, and four came while the first breakpoint was being set.
+So the whole fleet sometimes stands still for a moment, in both releases. Which fix makes that more common, or slows the stack, was not found.

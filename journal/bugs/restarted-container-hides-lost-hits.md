@@ -6,7 +6,7 @@ Found by a model tester of the agent. The container was killed with nine unsent 
 
 **Fix.** The number now has the file system's id too. A number from an older agent is compared by its inode alone, so an upgrade is not taken for a loss.
 
-**Cost.** None between releases. The fifth compares the whole number, but never sees one of these, since it refuses this protocol. Going back to it with services running named no host.
+**Cost.** None between releases. The fifth compares the whole number, but never sees one of these, since it refuses this protocol. Going back to it with services running named no host. Going back and forward again on Kubernetes once named a sound host as lost, which was not traced.
 
 **Left.** Before Linux 5.13, every tmpfs has the same id.
 
