@@ -31,6 +31,8 @@ type Table struct {
 	tell      func()
 	fleetTime func() time.Time
 
+	together sync.Mutex // taken before mu
+
 	mu     sync.Mutex
 	counts lossCounts
 	saved  map[int]int // by breakpoint
@@ -158,8 +160,15 @@ func (l *Table) charge(breakpoint, count int) {
 func (l *Table) saveSoon() {
 	if !l.due {
 		l.due = true
-		time.AfterFunc(lossDelay, l.save)
+		time.AfterFunc(lossDelay, func() { l.Together(l.save) })
 	}
+}
+
+// Together keeps a delayed save from falling between some changes.
+func (l *Table) Together(change func()) {
+	l.together.Lock()
+	defer l.together.Unlock()
+	change()
 }
 
 // saveNow needs the lock.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -208,7 +209,8 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 		for _, hit := range saved {
 			records = append(records, hit.record)
 		}
-		if o.unlessStalled(func() error { return o.save(records, func(*store.Tx) {}) }) != nil {
+		isOnDisk := o.unlessStalled(func() error { return o.put(records, func(*store.Tx) {}) }) == nil
+		if !isOnDisk {
 			var hits []hostapi.HitRecord
 			if hits, saved = firstLoad(waiting, judge); len(saved) == 0 {
 				notify.Sleep(ctx, time.Second/writesPerSecond)
@@ -219,7 +221,12 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 				continue
 			}
 		}
-		o.dequeue(saved)
+		o.losses.Together(func() { // or a pass might be noted as on the disk, and not yet as in its ring too
+			if isOnDisk {
+				o.noteWaiting(records)
+			}
+			o.dequeue(saved)
+		})
 	}
 	return nil
 }
@@ -273,6 +280,15 @@ func firstLoad(queue []queuedHit, judge func(*hostapi.HitRecord) bool) (hits []h
 }
 
 func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
+	err := o.put(records, also)
+	if err == nil {
+		o.noteWaiting(records)
+	}
+	return err
+}
+
+// put is save, but leaves noteWaiting to its caller.
+func (o *Outbox) put(records []hostapi.HitRecord, also func(*store.Tx)) error {
 	var hits, passes []hostapi.HitRecord
 	for _, record := range records {
 		if record.AwaitsVerdict() {
@@ -299,8 +315,13 @@ func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
 	for _, breakpoint := range refused {
 		o.losses.GiveUp(breakpoint, losses.Source{}, 1, api.TooManyWaited)
 	}
-	o.noteBacklog()
 	return nil
+}
+
+func (o *Outbox) noteWaiting(saved []hostapi.HitRecord) {
+	if slices.ContainsFunc(saved, func(r hostapi.HitRecord) bool { return r.AwaitsVerdict() }) {
+		o.noteBacklog()
+	}
 }
 
 // addHits is update for a change that returns the hits that it has added to the log.
