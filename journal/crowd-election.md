@@ -28,3 +28,8 @@ Fernhill's processes grow the table as they start. lull was not changed, since t
 
 Old and new then ran in turn. A gap of over 18 ms came in 12 of 18 runs of 20dd6a51, and in none of 18 since.
 But the fleet took 3 s longer to start in 7 of those 18, against 1. A guess is that etcd's members now leave one grace period together, and time out as each asks the others for the cluster.
+
+## Another at a first breakpoint
+
+`TestSlowHosts` once had an election 0.8 s after its start, in a whole run of the tests. Just before, services had stood still for 23 to 54 ms at a time. It then passed in every one of 24 runs on eight cores, beside other fleets.
+Whether the machine stalled, or the first breakpoint took the cores, is not known. [Short stops of the whole fleet](jumps.md#the-sixth-release) are most common at that moment.
