@@ -320,7 +320,10 @@ func TestEmacsDebugsAcrossServices(t *testing.T) {
 	var output strings.Builder
 	emacs.Stdout, emacs.Stderr = &output, &output
 	rig.Check(t, emacs.Start())
-	s.awaitBreakpoints(1)
+	rig.Until(t, "both services are armed", func() bool { // they have one binary, and their hosts answer in either order
+		list := rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints
+		return len(list) == 1 && list[0].Armed == 2
+	})
 	price := s.order(6)
 	if err := emacs.Wait(); err != nil {
 		t.Fatalf("%v:\n%s", err, &output)

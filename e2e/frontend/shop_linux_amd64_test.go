@@ -176,11 +176,11 @@ func (s shop) awaitMembers() {
 	rig.Until(s.T, "both services are listed", func() bool { return len(s.status().Processes) == 2 })
 }
 
-// awaitBreakpoints waits until the fleet has so many breakpoints, all of them armed.
+// awaitBreakpoints waits until the fleet has so many breakpoints, all of them armed in every member.
 func (s shop) awaitBreakpoints(n int) {
 	s.T.Helper()
 	rig.Until(s.T, fmt.Sprintf("there are %d breakpoints", n), func() bool {
 		list := rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints
-		return len(list) == n && !slices.ContainsFunc(list, func(b api.Breakpoint) bool { return b.Armed == 0 })
+		return len(list) == n && !slices.ContainsFunc(list, func(b api.Breakpoint) bool { return b.Armed == 0 || len(b.Unarmed) > 0 })
 	})
 }
