@@ -196,5 +196,22 @@ The lasting logpoints then put the brake on, and a load that was read at the ful
 A model tester of the core recorded clients with a driver and a judge of its own. Hosts and coordinators were killed, stopped and cut off, and came back with the same, an old, an empty, a damaged, a full or a stalled disk.
 At 5a0fa597, 26 runs had 526 faults, 48,975 requests, 32,122 commands and 119,571 hits. No confirmed hit was lost or doubled, and no stack or value was wrong. [One list lacked hits that waited](bugs/first-list-lacks-logpoints.md).
 
-Another ran it at 72fb0edf, with 97 faults, 6,231 commands and 13,169 hits. The judge had four alarms. Two were false, since an expired hold had cleared that breakpoint. Two were for commands that failed while a lone coordinator was stopped, and did not say that they might have taken effect. They were probably never sent, which was not traced.
+Another ran it at 72fb0edf, with 97 faults, 6,231 commands and 13,169 hits. The judge had four alarms. Two were false, since an expired hold had cleared that breakpoint. Two were for commands that failed while a lone coordinator was stopped, and did not say that they might have taken effect. Their messages were not traced, but [two like them](#three-flags-at-c9f43fae) were.
 Neither judged elections, aborts or lost writes.
+
+## Three flags at c9f43fae
+
+Each storm ran once, and so did that tester's driver. No checker was changed.
+
+| Run | Flags | Cause |
+|---|---|---|
+| Seed 41, with 50 faults | `skew-failing` 70 times, by up to 21.6 ms | [An agent and the leader were lost together](bugs/lost-agent-and-leader-pass-tolerance.md). It is open. |
+| Seed 42, with 32 faults | `recordings` and `commands`, for one hit | [The leader was killed while that snapshot was `storing`](bugs/read-snapshot-goes-with-leader.md). It is open. |
+| The driver, with 93 faults | A `disable` and a `condition` failed, and did not say that they might have taken effect | Neither was sent, so lull was right |
+
+Both commands went to a lone coordinator. One met "connection reset by peer" as that was killed. The other's TLS handshake ran out of time while it was stopped.
+
+The proof is from the code. Each command makes one call, through `group.call` in `internal/base/rpc`. That first asks who leads, and sends the request only after an answer, on a connection whose handshake is done.
+Once `line.exchange` has begun to send the request, any failure of the connection is a `cutError`, to which `group.call` adds "may or may not have taken effect".
+So a bare "no answer from" the coordinator's address comes from the question, or from a connection that was never made. The judge allows it only for "connection refused".
+`TestACallThatIsCutSaysThatItMayHaveTakenEffect` and `TestACallWhoseSearchIsCutIsNeverSent` hold the two sides.

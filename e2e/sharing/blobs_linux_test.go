@@ -10,6 +10,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
 )
@@ -91,6 +92,37 @@ func TestASnapshotIsStoringUntilASecondCoordinatorHasIt(t *testing.T) {
 	rig.Check(t, os.Remove(blocked[1]))
 	c.snapshots()
 	c.awaitPrint(id, "word")
+}
+
+func TestASnapshotThatWasReadWhileStoringOutlivesItsLeader(t *testing.T) {
+	t.Parallel()
+	c := threeOn(t, 1)
+	leader := c.leader()
+	var blocked []string
+	for _, follower := range c.followers() { // a file is in the way of their folders
+		blocked = append(blocked, home.Home(follower.Home).Snapshots())
+		rig.Check(t, os.WriteFile(blocked[len(blocked)-1], nil, 0o600))
+	}
+	c.Admin.Do("break", "counter", "main.serve", "--snapshot")
+	<-c.send(0, "word", "")
+	hit := awaitHits(c.Admin, 1)[0]
+	if shown := rig.Ask[api.Stack](c.Admin, "stack", "--hit", hit.ID); len(shown.Frames) == 0 || !shown.Hit.Storing {
+		t.Fatalf("with no second copy, its stack is %+v, of the hit %+v", shown.Frames, shown.Hit)
+	}
+	rig.Check(t, leader.LoseDisk())
+	for _, file := range blocked {
+		rig.Check(t, os.Remove(file))
+	}
+	rig.Until(t, "it is stored, or says why it is lost and leaves its breakpoint", func() bool {
+		list, err := fleettest.Ask[api.HitList](t.Context(), c.Admin.Client, "hits") // it fails until another leads
+		if err != nil || len(list.Hits) == 0 {
+			return false
+		}
+		hit = list.Hits[0]
+		return hit.Kept && !hit.Storing || hit.LetGo && hit.Note != ""
+	})
+	_, err := c.Run(t.Context(), "stack", "--hit", hit.ID)
+	knownbug.Expect(t, "read-snapshot-goes-with-leader", err)
 }
 
 func TestADiscardedSnapshotDoesNotComeBack(t *testing.T) {

@@ -1,6 +1,7 @@
 # An agent that was lost in a slowed fleet ended over 15 ms from the rest
 
 Found in the simulator, on a lead from `verify storm --for 5m --calm 2s --seed 41`. That storm had flagged `skew-failing` 52 times, by up to 19.6 ms, after an agent had been away. Its record is lost, so it is not proven to have this cause.
+The same seed was flagged again after this fix, for [another cause](lost-agent-and-leader-pass-tolerance.md), which the first storm may have had too.
 
 **Cause.** Under the brake, or with a crowded host, grants come half as often. The ramp's steps grow with a round and a period together, so they were too long from a round of 14 ms on, and not from 17.
 With 50 crowded hosts and a round of 15 ms, an agent that was away for 6 s ended up to 17.3 ms apart, and over 15 ms in 10 runs of 12.

@@ -23,6 +23,21 @@ func TestAHostThatIsCutOffAsAFarFleetEngagesStaysWithinTheTolerance(t *testing.T
 	knownbug.Expect(t, "cut-host-passes-tolerance", err)
 }
 
+// The coordinator goes before it can send the other hosts to the middle of the plans that the lost agent's host may hold.
+func TestAnAgentThatIsLostJustBeforeItsCoordinatorStaysWithinTheTolerance(t *testing.T) {
+	t.Parallel()
+	steps := []Step{{At: 2 * sec, Op: Brake, Host: 1, For: 20 * sec}, {At: 5 * sec, Op: Hit, Host: 1}, {At: 6500 * ms, Op: Crash, Host: 2, For: 3 * sec}}
+	atMost(t, "skew with only the agent lost", clean(t, fleet(7, Link{}, 20*sec, steps...)).WorstSkew, horizon.DefaultTolerance)
+
+	skew := clean(t, fleet(7, Link{}, 20*sec, append(steps, Step{At: 6600 * ms, Op: Crash, For: sec})...)).WorstSkew
+	atMost(t, "skew", skew, 2*horizon.DefaultTolerance)
+	var err error
+	if skew > horizon.DefaultTolerance {
+		err = fmt.Errorf("the clocks are %v apart", skew)
+	}
+	knownbug.Expect(t, "lost-agent-and-leader-pass-tolerance", err)
+}
+
 func TestClocksMeetAgainUnderPromises(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{55, 197} {
