@@ -78,6 +78,41 @@ func TestDelvesConditionHoldsForAStopThatCameBeforeIt(t *testing.T) {
 	equal(t, "the quantity", d.value("quantity"), "2")
 }
 
+func TestDelvesClientIsShownNoSnapshotThatItsChangeRulesOut(t *testing.T) {
+	for name, change := range map[string]func(*delve.Breakpoint){
+		"condition": func(b *delve.Breakpoint) { b.Cond = "quantity == 2" },
+		"count":     func(b *delve.Breakpoint) { b.HitCond = ">= 2" },
+		"disabled":  func(b *delve.Breakpoint) { b.Disabled = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startShop(t)
+			d := s.invite("ann", "snapshot").connectDelve("pricing")
+			set := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
+			rig.Until(t, "the breakpoint has taken its snapshot", func() bool {
+				s.order(1)()
+				return len(rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints) == 0
+			})
+			change(set)
+			rig.Check(t, d.AmendBreakpoint(set))
+			if set.Disabled {
+				rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine + 1}))
+			}
+			waiting := d.Continue()
+			rig.Until(t, "a snapshot is shown", func() bool {
+				s.order(2)()
+				select {
+				case at := <-waiting:
+					rig.Check(t, at.Err)
+					return true
+				default:
+					return false
+				}
+			})
+			equal(t, "the quantity", d.value("quantity"), "2")
+		})
+	}
+}
+
 func TestDelvesHitCountsGoByAllOfABreakpointsPasses(t *testing.T) {
 	for _, role := range []string{"debug", "snapshot"} {
 		t.Run(role, func(t *testing.T) {

@@ -25,7 +25,9 @@ type breakpoint struct {
 	isForOneHit     bool               // the present one takes a snapshot, or counts only up to the next hit
 	earlierPasses   uint64             // before the present one
 	hasNewCondition bool               // the fleet has not run since that was set, so its stops were tested with the old one
-	lastTraces      client.Traces
+	// These are the last of fleetIDs to have had an older condition, and an older hit count.
+	lastWithOldCondition, lastWithOldCount int
+	lastTraces                             client.Traces
 }
 
 // A breakpointView is Delve's Breakpoint. It has no address, since each build has its own.
@@ -215,13 +217,18 @@ func (s *session) rearm(ctx context.Context) error {
 }
 
 func (s *session) change(ctx context.Context, b *breakpoint, view breakpointView) error {
-	isNew := view.Cond != b.Cond
-	err := s.changeInFleet(ctx, b, view)
-	if err == nil {
-		b.hasNewCondition = b.hasNewCondition || isNew
-		_, _ = s.nextState(ctx) // or else the next continue does that
+	old, oldID := b.breakpointView, b.fleetID()
+	if err := s.changeInFleet(ctx, b, view); err != nil {
+		return err
 	}
-	return err
+	if view.Cond != old.Cond {
+		b.hasNewCondition, b.lastWithOldCondition = true, oldID
+	}
+	if view.HitCond != old.HitCond {
+		b.lastWithOldCount = oldID
+	}
+	_, _ = s.nextState(ctx) // or else the next continue does that
+	return nil
 }
 
 func (s *session) changeInFleet(ctx context.Context, b *breakpoint, view breakpointView) (err error) {

@@ -193,7 +193,11 @@ func (s *session) resume(ctx context.Context) (state, error) {
 				return s.traced(b, hit), nil
 			}
 		case hit.Kind == api.HitSnapshot && !hit.LetGo:
-			return s.arrive(ctx, api.FleetState{Hit: &hit})
+			if s.isWanted(ctx, hit) {
+				return s.arrive(ctx, api.FleetState{Hit: &hit})
+			}
+			b.isEnding = b.isEnding || hit.Breakpoint == b.fleetID()
+			err = s.rearm(ctx)
 		default:
 			s.Log.Hit(hit)
 		}

@@ -104,15 +104,15 @@ func (s *session) noteRunning(fleet api.FleetState) {
 func (s *session) isWanted(ctx context.Context, hit api.Hit) bool {
 	b := s.breakpointOf(hit)
 	switch {
-	case hit.Kind != api.HitStop:
+	case hit.Kind != api.HitStop && hit.Kind != api.HitSnapshot:
 		return true
 	case b == nil:
 		return !slices.Contains(s.cleared, hit.Breakpoint)
 	case b.Disabled, b.Tracepoint:
 		return false
-	case hit.Breakpoint != b.fleetID() && !b.test().Met(b.earlierPasses):
+	case hit.Breakpoint <= b.lastWithOldCount && !b.test().Met(b.earlierPasses):
 		return false
-	case b.Cond == "" || !b.hasNewCondition:
+	case b.Cond == "", hit.Kind == api.HitStop && !b.hasNewCondition, hit.Kind == api.HitSnapshot && hit.Breakpoint > b.lastWithOldCondition:
 		return true
 	}
 	met, err := api.Eval.Call(ctx, s.rpc, api.EvalRequest{Scope: api.Scope{Hit: hit.ID}, Expr: b.Cond})

@@ -1,0 +1,9 @@
+# Delve's client was shown a snapshot whose condition was false
+
+- **Found by** a model tester of the clients.
+- **Showed:** With `--snapshot`, a request passed between `break` and `cond`, and `continue` showed it. So did one before a new hit count, or before `toggle`.
+- **Cause:** [The fix for stops](dlv-stop-ignores-its-condition.md) judged only live stops again.
+- **Fix:** A snapshot is judged by the same function, if the fleet's breakpoint that took it is from before the change. One that is ruled out stays in `lull snapshots`, and the breakpoint is set again.
+  Judging every snapshot of a replaced breakpoint would drop wanted ones, since each `continue` replaces a breakpoint that has had its snapshot.
+- **Cost:** One reading for each such snapshot.
+- **Test:** `TestDelvesClientIsShownNoSnapshotThatItsChangeRulesOut`, whose three cases failed without the fix.
