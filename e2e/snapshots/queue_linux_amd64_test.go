@@ -117,6 +117,13 @@ func checkQueue(t *testing.T, way string, waiting api.JobStage) {
 	}
 }
 
+// awaitBothPasses returns two hits in the order of their passes. They are listed as they arrive, which may be the other way round.
+func awaitBothPasses(u rig.User, breakpoint int) (hits []api.Hit) {
+	rig.Until(u.T, "both are listed", func() bool { hits = awaitHits(u, breakpoint); return len(hits) == 2 })
+	slices.SortFunc(hits, func(a, b api.Hit) int { return a.Time.Compare(b.Time) })
+	return hits
+}
+
 func TestAStalledReaderDoesNotHoldTheFleet(t *testing.T) {
 	t.Parallel()
 	a := startAtlas(t, fleettest.Config{AgentArgs: []string{"--snapshot-memory", "80MB"}}, 48)
@@ -125,8 +132,7 @@ func TestAStalledReaderDoesNotHoldTheFleet(t *testing.T) {
 	kill := a.haltReader()
 	has(t, a.ask(1)(), "6c1")
 	has(t, a.ask(2)(), "9c2")
-	var hits []api.Hit
-	rig.Until(t, "both are listed", func() bool { hits = awaitHits(u, b.ID); return len(hits) == 2 })
+	hits := awaitBothPasses(u, b.ID)
 	kill()
 	equal(t, "the first one's note", hits[0].Note, "")
 	has(t, hits[1].Note, "router: only the", "could not leave its host")
@@ -144,8 +150,7 @@ func TestForksOutwaitAStalledReader(t *testing.T) {
 	kill := a.haltReader()
 	has(t, a.ask(1)(), "6c1")
 	has(t, a.ask(2)(), "9c2")
-	var hits []api.Hit
-	rig.Until(t, "both are listed", func() bool { hits = awaitHits(u, b.ID); return len(hits) == 2 })
+	hits := awaitBothPasses(u, b.ID)
 	kill()
 	for i, hit := range hits {
 		equal(t, "the note", awaitStored(u, hit).Note, "")

@@ -5,3 +5,4 @@
 - **Cause.** A capture is [listed once its callers are copied](../../docs/commands.md#the-order-of-hits), so the second can come first.
 - **Fix.** The test chooses the hit by the number of its pass. What it asserts is the same.
 - **Test.** `checkCaptureOfOthersJob` in e2e/links then passed 100 of 100 runs.
+- **Elsewhere.** `TestForksOutwaitAStalledReader` failed in the same way in a build that delays calls at random. It and its neighbour now sort their two hits by the times of their passes.
