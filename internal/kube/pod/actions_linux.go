@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -64,26 +65,44 @@ func runCommand(ctx context.Context, args []string) error {
 	}
 	// The runtime gives kubelet no verdict while any process has the helper's output open. So the command gets a pipe
 	// in its place, and a timeout also ends the command's children.
-	output, err := command.StdoutPipe()
+	output, input, err := os.Pipe()
 	if err != nil {
 		return err
 	}
-	command.Stderr, command.SysProcAttr = command.Stdout, &syscall.SysProcAttr{Setpgid: true}
-	err = command.Start()
-	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOEXEC) {
-		if _, missing := exec.LookPath(command.Path); missing == nil { // runc checks only this much before it calls a command started
-			return err
+	defer output.Close()
+	command.Stdout, command.Stderr, command.SysProcAttr = input, input, &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error {
+		err := command.Process.Kill()
+		if err == nil {
+			_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // they may have ended
 		}
+		return err
 	}
+	err = command.Start()
+	_ = input.Close()
 	if err != nil {
-		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", errNotStarted, err))
+		return cmp.Or(ctx.Err(), startFailure(command.Path, err))
 	}
-	defer context.AfterFunc(ctx, func() {
-		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // they may have ended
-		_ = output.Close()
-	})()
-	_, _ = io.Copy(os.Stdout, output) // the exit status is the verdict
-	return command.Wait()
+	copied := make(chan struct{})
+	go func() {
+		_, _ = io.Copy(os.Stdout, output) // the exit status is the verdict
+		close(copied)
+	}()
+	err = command.Wait()
+	select { // as in containerd, children that outlast the command delay its verdict and do not change it
+	case <-copied:
+	case <-ctx.Done():
+	}
+	return err
+}
+
+// startFailure goes by runc, which calls a command started once it has a process and has found an executable file.
+func startFailure(path string, err error) error {
+	noProcess := slices.Contains([]error{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE}, errors.Unwrap(err))
+	if _, missing := exec.LookPath(path); missing != nil || noProcess {
+		return fmt.Errorf("%w: %w", errNotStarted, err)
+	}
+	return err
 }
 
 func connect(ctx context.Context, address string) error {

@@ -3,11 +3,15 @@ package pod
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/kube/grace"
@@ -17,6 +21,8 @@ func TestAProbeThatCannotStartRestartsNothing(t *testing.T) {
 	const missing = "no-such-program"
 	script := filepath.Join(t.TempDir(), "check")
 	must.Succeed(t, os.WriteFile(script, []byte("#!/no/such/shell\n"), 0o700))
+	forbidden := filepath.Join(t.TempDir(), "check")
+	must.Succeed(t, os.WriteFile(forbidden, []byte("#!/dev/null\n"), 0o700))
 	for _, test := range []struct {
 		kind     string
 		commands []string // one for each try that the verdict takes
@@ -26,6 +32,7 @@ func TestAProbeThatCannotStartRestartsNothing(t *testing.T) {
 		{"liveness", []string{"/dev/null"}, "passed"},
 		{"liveness", []string{"false"}, "failed"},
 		{"liveness", []string{script}, "failed"},
+		{"liveness", []string{forbidden}, "failed"},
 		{"readiness", []string{missing}, "not started"},
 		{"startup", []string{missing, missing, "true"}, "passed"},
 		{"startup", []string{missing, "false"}, "failed"},
@@ -42,7 +49,7 @@ func TestAProbeThatCannotStartRestartsNothing(t *testing.T) {
 		got := "passed"
 		if errors.Is(err, errNotStarted) {
 			got = "not started"
-		} else if errors.As(err, new(*exec.ExitError)) || errors.Is(err, os.ErrNotExist) {
+		} else if errors.As(err, new(*exec.ExitError)) || errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) {
 			got = "failed"
 		} else if err != nil {
 			got = "broken"
@@ -50,5 +57,26 @@ func TestAProbeThatCannotStartRestartsNothing(t *testing.T) {
 		if got != test.want {
 			t.Errorf("a %s probe of %q has %s (%v), want %s", test.kind, test.commands, got, err, test.want)
 		}
+	}
+}
+
+func TestATimeoutSparesACommandThatHasEnded(t *testing.T) {
+	dir := t.TempDir()
+	said, heard := filepath.Join(dir, "said"), filepath.Join(dir, "heard")
+	must.Succeed(t, errors.Join(unix.Mkfifo(said, 0o600), unix.Mkfifo(heard, 0o600)))
+	ctx, timeOut := context.WithCancel(t.Context())
+	verdict := make(chan error, 1)
+	// The child keeps the command's output open. It speaks once the command is gone, and again when it is told to.
+	script := fmt.Sprintf("{ while kill -0 $$ 2>/dev/null; do sleep 0.01; done; echo >&3; read word <%s; echo $word >&3; } 3>%s &", heard, said)
+	go func() { verdict <- runCommand(ctx, []string{"sh", "-c", script}) }()
+	toChild, fromChild := must.Get(os.OpenFile(heard, os.O_RDWR, 0)), must.Get(os.Open(said))
+	defer toChild.Close()
+	defer fromChild.Close()
+	must.Get(fromChild.Read(make([]byte, 1)))
+	timeOut()
+	must.Succeed(t, <-verdict)
+	must.Get(toChild.WriteString("alive\n"))
+	if got := string(must.Get(io.ReadAll(fromChild))); got != "alive\n" {
+		t.Errorf("the child said %q", got)
 	}
 }
