@@ -13,8 +13,8 @@ import (
 // This release of Helm renders a chart with no more of a cluster than the chart's own lookups.
 const helm = "helm.sh/helm/v3/cmd/helm@v3.19.5"
 
-// renderUpgrade renders the chart for a made-up cluster with no storage class, in which some coordinators are installed.
-func renderUpgrade(t *testing.T, coordinators, values string) (string, error) {
+// renderUpgrade renders the chart for a made-up cluster with no storage class, in which some coordinators are installed. Its node has the spec given.
+func renderUpgrade(t *testing.T, coordinators, node, values string) (string, error) {
 	kind := func(kind, plural string, namespaced bool) string {
 		return fmt.Sprintf(`{"kind": %q, "name": %q, "namespaced": %t}`, kind, plural, namespaced)
 	}
@@ -22,10 +22,10 @@ func renderUpgrade(t *testing.T, coordinators, values string) (string, error) {
 		"/api/v1":                 `{"resources": [` + kind("Node", "nodes", false) + "," + kind("Secret", "secrets", true) + `]}`,
 		"/apis/apps/v1":           `{"resources": [` + kind("StatefulSet", "statefulsets", true) + `]}`,
 		"/apis/storage.k8s.io/v1": `{"resources": [` + kind("StorageClass", "storageclasses", false) + `]}`,
-		"/api/v1/nodes":           `{"apiVersion": "v1", "kind": "NodeList", "items": [{"metadata": {"name": "home", "labels": {"lull.example/coordinator-a": "true", "pool": "old"}}}]}`,
+		"/api/v1/nodes":           `{"apiVersion": "v1", "kind": "NodeList", "items": [{"metadata": {"name": "home", "labels": {"lull.example/coordinator-a": "true", "pool": "old"}}, "spec": {` + node + `}}]}`,
 	}
 	for _, name := range coordinators {
-		objects["/apis/apps/v1/namespaces/lull/statefulsets/lull-"+string(name)] = `{"apiVersion": "apps/v1", "kind": "StatefulSet", "spec": {}}`
+		objects["/apis/apps/v1/namespaces/lull/statefulsets/lull-"+string(name)] = `{"apiVersion": "apps/v1", "kind": "StatefulSet", "spec": {"template": {"spec": {"containers": [{"image": "lull:dev"}]}}}}`
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
@@ -53,8 +53,27 @@ func TestTheChartKeepsTheCoordinatorsState(t *testing.T) {
 		{"a", "nodeSelector.pool=old", false, "minAvailable: 1", 1},
 		{"abc", "coordinators=3,nodeSelector.pool=new", false, "type: OnDelete", 3},
 	} {
-		out, err := renderUpgrade(t, test.installed, test.values)
+		out, err := renderUpgrade(t, test.installed, "", test.values)
 		if (err != nil) != test.refused || strings.Count(out, test.says) != test.times {
+			t.Errorf("want %+v, and got %v:\n%.500s", test, err, out)
+		}
+	}
+}
+
+func TestTheChartReplacesNoAgentWhileALoneCoordinatorMustWait(t *testing.T) {
+	const cordoned, tainted = `"unschedulable": true`, `"taints": [{"key": "retiring", "value": "soon", "effect": "NoSchedule"}]`
+	for _, test := range []struct {
+		installed, node, values string
+		refused                 bool
+	}{
+		{"a", cordoned, "image=lull:new", true},
+		{"a", tainted, "image=lull:new,tolerations[0].key=retiring,tolerations[0].value=late,tolerations[1].operator=Exists,tolerations[1].effect=NoExecute", true},
+		{"a", tainted, "image=lull:new,tolerations[0].key=retiring,tolerations[0].value=soon", false},
+		{"a", cordoned, "image=lull:dev", false},
+		{"abc", cordoned, "image=lull:new", false},
+	} {
+		out, err := renderUpgrade(t, test.installed, test.node, test.values)
+		if (err != nil) != test.refused || strings.Contains(out, "keeps new pods away") != test.refused {
 			t.Errorf("want %+v, and got %v:\n%.500s", test, err, out)
 		}
 	}

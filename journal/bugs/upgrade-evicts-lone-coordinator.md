@@ -6,6 +6,12 @@ Found by a model tester of Kubernetes. With no storage class, and the coordinato
 
 **Fix.** It leaves a lone coordinator on a cordoned node whose disk has its home.
 
-**Cost.** That coordinator keeps its old release until the node is uncordoned.
+**That fix missed taints,** as a model tester of the operator's tools found. Node autoscalers taint a node that they retire, and delete it once it is empty. The controller now also waits for any taint that the next pod does not tolerate.
 
-**Test.** `TestCoordinatorsAreReplacedOnlyWhileTheStateIsSafe` in internal/kube/control.
+**It also stranded agents,** as the same tester found. They were replaced while the coordinator waited, and one with no services exits beside an older release. The chart now refuses a new image while the coordinator would wait.
+
+**Cost.** A node with a lasting taint needs its toleration in the chart's values, even for `PreferNoSchedule`.
+
+**Left.** The home's node is only preferred, so a node that is too full could still send the pod elsewhere. That was not run. Agents are still replaced first if three coordinators must wait, as with two of three nodes cordoned, or if the node is cordoned just after `helm upgrade`.
+
+**Test.** `TestCoordinatorsAreReplacedOnlyWhileTheStateIsSafe` in internal/kube/control, and `TestTheChartReplacesNoAgentWhileALoneCoordinatorMustWait` in e2e/kubernetes.

@@ -72,7 +72,7 @@ func toReplace(sets []apps.StatefulSet, pods []core.Pod, nodes map[string]*core.
 				pod.homeless, pod.away, pod.cordoned = false, node.Name != pod.Spec.NodeName, node.Spec.Unschedulable
 			}
 		}
-		if node := nodes[pod.Spec.NodeName]; len(sets) == 1 && usesNodesDisk && !pod.away && node != nil && node.Spec.Unschedulable {
+		if node := nodes[pod.Spec.NodeName]; len(sets) == 1 && usesNodesDisk && !pod.away && node != nil && repels(node, set.Spec.Template.Spec) {
 			return nil // its next pod would start on another node, without the only copy
 		}
 		all = append(all, pod)
@@ -101,6 +101,13 @@ func toReplace(sets []apps.StatefulSet, pods []core.Pod, nodes map[string]*core.
 // hasState also holds for a pod that waits on its own disk, as a new release does until a second coordinator has it too.
 func (pod coordinatorPod) hasState() bool {
 	return isReady(&pod.Pod) || pod.waiting && !pod.away && !pod.homeless && isRunning(&pod.Pod)
+}
+
+// repels reports whether the scheduler would keep a new pod off a node. Node autoscalers taint a node that they retire, and do not cordon it.
+func repels(node *core.Node, pod core.PodSpec) bool {
+	return node.Spec.Unschedulable || slices.ContainsFunc(node.Spec.Taints, func(taint core.Taint) bool {
+		return !slices.ContainsFunc(pod.Tolerations, func(t core.Toleration) bool { return t.ToleratesTaint(&taint) })
+	})
 }
 
 func hasHome(node *core.Node, pod *core.Pod) bool {

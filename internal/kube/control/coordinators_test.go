@@ -36,6 +36,11 @@ func TestCoordinatorsAreReplacedOnlyWhileTheStateIsSafe(t *testing.T) {
 		"old ready cordoned unlabelled":                    "",
 		"old away cordoned":                                "a",
 		"old ready":                                        "a",
+		"old ready tainted":                                "", // as a node autoscaler retires a node
+		"old ready shunned":                                "", // the scheduler gives that more weight than the home's label
+		"old ready tainted tolerant":                       "a",
+		"old away tainted":                                 "a",
+		"old ready tainted, old ready, old ready":          "a",
 	} {
 		if got := replaced(fleet); got != want {
 			t.Errorf("of %s, it replaces %q and not %q", fleet, got, want)
@@ -58,7 +63,13 @@ func replaced(fleet string) string {
 		pod.Spec.Volumes = []core.Volume{{VolumeSource: core.VolumeSource{HostPath: &core.HostPathVolumeSource{}}}}
 		pod.Status.ContainerStatuses = []core.ContainerStatus{{State: core.ContainerState{Running: &core.ContainerStateRunning{}}}}
 		nodes[name] = &core.Node{ObjectMeta: meta.ObjectMeta{Name: name, Labels: map[string]string{kube.HomeLabel + name: "true"}}, Spec: core.NodeSpec{Unschedulable: is("cordoned")}}
+		taint := func(effect core.TaintEffect) func() {
+			return func() { nodes[name].Spec.Taints = []core.Taint{{Key: "retiring", Effect: effect}} }
+		}
 		for trait, give := range map[string]func(){
+			"tainted":    taint(core.TaintEffectNoSchedule),
+			"shunned":    taint(core.TaintEffectPreferNoSchedule),
+			"tolerant":   func() { set.Spec.Template.Spec.Tolerations = []core.Toleration{{Operator: core.TolerationOpExists}} },
 			"old":        func() { set.Status.UpdateRevision = "new" },
 			"ready":      func() { pod.Status.Conditions = []core.PodCondition{{Type: core.PodReady, Status: core.ConditionTrue}} },
 			"deleted":    func() { pod.DeletionTimestamp = &meta.Time{} },

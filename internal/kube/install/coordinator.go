@@ -69,6 +69,12 @@ func (c Cluster) RunCoordinator(ctx context.Context, own Coordinator) error {
 	}
 	// A disk may still have a home from an earlier installation.
 	h := home.Home(filepath.Join(own.Dir, fmt.Sprintf("coordinator-%s-%s", own.Name, secret.UID)))
+	// Only this home's ticket works while a restarted coordinator waits for a host, and `kubectl exec` knows only the pod's variable.
+	if podsHome := os.Getenv(home.Variable); podsHome != "" {
+		if err := os.Symlink(string(h), podsHome); err != nil {
+			slog.Warn("commands in this pod may not find the coordinator's home", "error", err)
+		}
+	}
 	command := exec.CommandContext(ctx, own.Command[0], own.Command[1:]...)
 	command.Env = append(os.Environ(), home.Variable+"="+string(h), "LULL_JOIN="+own.ticket(h, secret))
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr

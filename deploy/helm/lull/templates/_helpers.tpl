@@ -10,6 +10,15 @@ nodeSelector: {{ merge (dict "kubernetes.io/os" "linux" "kubernetes.io/arch" "am
 tolerations: {{ toJson .Values.tolerations }}
 {{- end }}
 
+{{/* Empty unless a toleration covers a taint: (list TOLERATIONS TAINT). */}}
+{{- define "lull.tolerates" -}}
+{{- $taint := index . 1 }}
+{{- range index . 0 }}
+{{- $isAimed := and (eq (.key | default $taint.key) $taint.key) (eq (.effect | default $taint.effect) $taint.effect) }}
+{{- if and $isAimed (or (eq (.operator | default "") "Exists") (eq (.value | default "") ($taint.value | default ""))) }}yes{{ end }}
+{{- end }}
+{{- end }}
+
 {{/* The rights with which a node reads the notes of containers that are stopping, and ends those containers. */}}
 {{- define "lull.ender" -}}
 {allowPrivilegeEscalation: false, capabilities: {drop: [ALL], add: [KILL, SYS_PTRACE]}, appArmorProfile: {type: Unconfined}}

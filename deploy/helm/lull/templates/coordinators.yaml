@@ -23,6 +23,15 @@
 {{- fail (printf "The only coordinator has its state on the disk of %s, which lacks the label %s=%v." $node.metadata.name $label $value) }}
 {{- end }}
 {{- end }}
+{{- $repels := dig "spec" "unschedulable" false $node }}
+{{- range dig "spec" "taints" list $node }}
+{{- $repels = or $repels (not (include "lull.tolerates" (list $.Values.tolerations .))) }}
+{{- end }}
+{{- range dig "spec" "template" "spec" "containers" list (lookup "apps/v1" "StatefulSet" $.Release.Namespace "lull-a") }}
+{{- if and $repels (ne .image $.Values.image) }}{{/* Its pod would wait, and new agents cannot join an older release. */}}
+{{- fail (printf "The only coordinator has its state on the disk of %s, which keeps new pods away. Uncordon that node, and remove its taints or add them to the value tolerations." $node.metadata.name) }}
+{{- end }}
+{{- end }}
 {{- end }}
 {{- end }}
 # The first coordinator fills this.
@@ -107,6 +116,7 @@ spec:
             - {{ quote . }}
             {{- end }}
           env:
+            - {name: LULL_HOME, value: /tmp/home} # lull-kube links it to the home, for `kubectl exec`
             - {{ include "lull.field" (list "POD_NAMESPACE" "metadata.namespace") }}
             - {{ include "lull.field" (list "NODE" "spec.nodeName") }}
             - {{ include "lull.field" (list "POD_IP" "status.podIP") }}
