@@ -47,11 +47,12 @@ func (s *Session) Shows(hit *api.Hit) {
 }
 
 // Tells reports whether a hit from Hits is news. A step that ends on a breakpoint has shown that stop too.
+// The two have one time, since the clock stands for them. The same goroutine may stop on that line in another pause.
 func (s *Session) Tells(hit api.Hit) bool {
 	if isAwaited(hit) {
 		s.debts.settled[hit.ID] = true
 	}
 	return hit.Kind != api.HitStop || !slices.ContainsFunc(s.shown, func(h api.Hit) bool {
-		return h.ID == hit.ID || h.Kind == api.HitStep && h.Process == hit.Process && h.Goroutine == hit.Goroutine && h.File == hit.File && h.Line == hit.Line
+		return h.ID == hit.ID || h.Kind == api.HitStep && h.Process == hit.Process && h.Goroutine == hit.Goroutine && h.File == hit.File && h.Line == hit.Line && h.Time.Equal(hit.Time)
 	})
 }
