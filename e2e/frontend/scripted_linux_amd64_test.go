@@ -26,6 +26,7 @@ type scripted struct {
 
 	isSet, losesReply atomic.Bool
 	holdsReply        atomic.Bool // until its client gives up
+	losesClear        atomic.Bool // the next one
 	hits              atomic.Pointer[api.HitList]
 	listed            notify.Signal
 }
@@ -82,6 +83,9 @@ func (c *scripted) answerForBreakpoints() {
 		return list, nil
 	})
 	serve(c, api.Clear, func(context.Context, api.ClearRequest) (api.BreakpointList, error) {
+		if c.losesClear.Swap(false) {
+			return api.BreakpointList{}, rpc.Errorf(rpc.Unavailable, "the lead was lost")
+		}
 		c.isSet.Store(false)
 		return api.BreakpointList{}, nil
 	})

@@ -47,6 +47,14 @@ func (s *Session) Clear(ctx context.Context, request api.ClearRequest) (api.Brea
 	return list, err
 }
 
+// ClearLater clears one of the session's breakpoints as soon as a coordinator answers.
+func (s *Session) ClearLater(id int) {
+	s.settings.mu.Lock()
+	defer s.settings.mu.Unlock()
+	s.settings.cleared[id] = true
+	signal(s.settings.hasDoubted)
+}
+
 func (s *Session) clearStrays(ctx context.Context) {
 	for {
 		select {

@@ -17,6 +17,9 @@ import (
 	"lull.example/lull/internal/reader/source"
 )
 
+// mostQueued is how many of a breakpoint's last hits are judged again after a change of its condition.
+const mostQueued = 1000
+
 // A breakpoint is one that the editor asked for.
 type breakpoint struct {
 	spec    api.BreakpointSpec
@@ -25,6 +28,8 @@ type breakpoint struct {
 	view    protocol.Breakpoint
 	told    client.FaultNews
 	astray  bool // the file was edited, and its statement cannot be found there
+	// earlyStops has the ids of its stops from before its condition was last changed. Some may still be queued.
+	earlyStops map[string]bool
 }
 
 func (a *adapter) setBreakpoints(ctx context.Context, arguments protocol.SetBreakpointsArguments) (any, error) {
@@ -109,7 +114,10 @@ func (a *adapter) replace(ctx context.Context, key string, specs []api.Breakpoin
 		if b.fleetID == 0 {
 			continue
 		}
-		if _, err := a.session.Clear(ctx, api.ClearRequest{ID: b.fleetID}); err != nil && rpc.CodeOf(err) != rpc.NotFound {
+		if _, err := a.session.Clear(ctx, api.ClearRequest{ID: b.fleetID}); rpc.CodeOf(err) == rpc.Unavailable {
+			a.sayf("Breakpoint %d will be cleared once a coordinator answers: %v", b.fleetID, err)
+			a.session.ClearLater(b.fleetID)
+		} else if err != nil && rpc.CodeOf(err) != rpc.NotFound {
 			a.sayf("Breakpoint %d was not cleared: %v", b.fleetID, err)
 			current = append(current, b) // so that the next change tries again
 		}
@@ -156,14 +164,32 @@ func (a *adapter) shareTraces(current, replaced []*breakpoint) {
 
 // recondition reports whether the fleet took a new condition. If not, setting the breakpoint anew says why.
 func (a *adapter) recondition(ctx context.Context, b *breakpoint, condition string) bool {
+	early := map[string]bool{}
+	// If this fails, the stops are shown, as they met the condition of their time.
+	_ = client.Hits(ctx, a.session.Client, api.HitsRequest{Breakpoint: b.fleetID, Latest: mostQueued}, func(hit api.Hit) {
+		early[hit.ID] = hit.Kind == api.HitStop && (a.stop == nil || a.stop.hitID() != hit.ID)
+	})
 	set, err := api.Change.Call(ctx, a.session.Client, api.ChangeRequest{ID: b.fleetID, Condition: &condition})
 	if err != nil {
 		return false
 	}
-	b.spec.Condition, b.told = condition, client.FaultNews{}
+	b.spec.Condition, b.told, b.earlyStops = condition, client.FaultNews{}, early
 	a.watchClosely(b.spec)
 	a.describe(b, set)
 	return true
+}
+
+// isRuledOut reports whether a stop was queued before its breakpoint's condition was changed, and does not meet the new one.
+// Later stops are not judged again, since a condition may turn false between a pass and the freeze.
+func (a *adapter) isRuledOut(ctx context.Context, hit api.Hit) bool {
+	for _, b := range a.armed() {
+		if b.earlyStops[hit.ID] && b.spec.Condition != "" && hit.Kind == api.HitStop {
+			delete(b.earlyStops, hit.ID)
+			met, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: api.Scope{Hit: hit.ID}, Expr: b.spec.Condition})
+			return err == nil && met.Value == "false"
+		}
+	}
+	return false
 }
 
 // watchClosely is for a breakpoint whose condition may fail, or which ends with its hit.

@@ -37,7 +37,10 @@ func (d driver) Resume(ctx context.Context) error {
 	return err
 }
 
-func (d driver) Keep(ctx context.Context) error { return d.keepStop(ctx) }
+func (d driver) Keep(ctx context.Context) error {
+	_, err := d.keepStop(ctx)
+	return err
+}
 
 // consoleScope returns the frame in which the console works. A command such as `up` selects one, which holds until the user picks another in the editor.
 func (s *stop) consoleScope(editors api.Scope) api.Scope {

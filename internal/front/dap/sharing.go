@@ -44,7 +44,7 @@ func (a *adapter) runConsoleCommand(ctx context.Context, command string) (any, e
 	var err error
 	switch command {
 	case ":keep":
-		result, err = "The stop is kept as a snapshot, and the fleet has gone on.", a.keepStop(ctx)
+		result, err = a.keepStop(ctx)
 	case ":snapshots":
 		result, err = "Your breakpoints now take snapshots.", a.switchBreakpoints(ctx, true)
 	case ":stops":
@@ -58,21 +58,27 @@ func (a *adapter) runConsoleCommand(ctx context.Context, command string) (any, e
 	return protocol.EvaluateResponseBody{Result: result}, nil
 }
 
-// keepStop lets the fleet go on, and shows the snapshot of its stop in the stop's place.
-func (a *adapter) keepStop(ctx context.Context) error {
+// keepStop lets the fleet go on, and shows the snapshot of its stop in the stop's place. It returns what to tell the user.
+func (a *adapter) keepStop(ctx context.Context) (string, error) {
 	if a.stop == nil || a.inSnapshot() {
-		return errors.New("you do not hold the fleet, so there is no stop to keep")
+		return "", errors.New("you do not hold the fleet, so there is no stop to keep")
 	}
 	state, err := api.Continue.Call(ctx, a.session.Client, api.ContinueRequest{Stop: a.stop.state.Stop, Keep: true})
 	if err != nil {
-		return err
+		return "", err
 	}
 	a.stop, a.waiting = nil, slices.Insert(a.waiting, 0, state.Kept.ID)
 	a.afterwards(func() {
 		a.continued()
 		a.followFleet(ctx)
 	})
-	return nil
+	switch {
+	case a.session.Holds(state):
+		return "The stop is kept as a snapshot. The fleet is still paused for your next stop, and the snapshot opens after your last.", nil
+	case len(state.Holds) > 0:
+		return "The stop is kept as a snapshot. The fleet is still paused for " + state.Holds[0].Owner + ".", nil
+	}
+	return "The stop is kept as a snapshot, and the fleet has gone on.", nil
 }
 
 // switchBreakpoints makes the editor's breakpoints, and its later ones, take snapshots or stop. Each keeps its number in the editor.

@@ -1,0 +1,9 @@
+# An editor was shown queued stops that its new condition ruled out
+
+- **Found by** a model tester of the clients.
+- **Showed:** Three goroutines hit together. At the first stop the breakpoint got a condition, and the other two stopped though it was false.
+- **Cause:** [The fix for Delve's client](dlv-stop-ignores-its-condition.md) was not in the adapter.
+- **Fix:** The adapter notes the stops that are listed before the change. It judges each again when its turn comes, and ends and names one whose condition is false.
+- **Cost:** One more call for each change of a condition, and a reading for each such stop.
+- **Left:** A stop that is listed only after the change began is shown. So are queued stops in the prompt, which met the condition of their time.
+- **Test:** `TestAnEditorsNewConditionHoldsForQueuedStops`, and `TestAnEditorsNewConditionKeepsAQueuedStopThatMeetsIt` for the other verdict.
