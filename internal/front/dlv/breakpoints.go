@@ -23,6 +23,8 @@ type breakpoint struct {
 	fleetIDs        []int              // the last is the present one
 	isEnding        bool               // it has had its one hit, though the fleet may still list it
 	isForOneHit     bool               // the present one takes a snapshot, or counts only up to the next hit
+	hasHeardHit     bool               // a hit of the present one that was not let go has come through Hits
+	wasSteppedPast  bool               // a step may have used up the present one's hit
 	earlierPasses   uint64             // before the present one
 	hasNewCondition bool               // the fleet has not run since that was set, so its stops were tested with the old one
 	// These are the last of fleetIDs to have had an older condition, and an older hit count.
@@ -189,20 +191,32 @@ func (s *session) arm(ctx context.Context, b *breakpoint, view breakpointView) e
 	view.File, view.Line, view.FunctionName = cmp.Or(view.File, s.localPath(set.File)), cmp.Or(view.Line, set.Line), set.Function
 	b.breakpointView, b.fleetIDs, b.isEnding = view, append(b.fleetIDs, set.ID), false
 	b.earlierPasses, b.isForOneHit = view.TotalHitCount, isForOneHit || spec.Snapshot
+	b.hasHeardHit, b.wasSteppedPast = false, false
 	return nil
 }
 
 // rearm sets again the breakpoints that the fleet no longer has. One that takes a snapshot ends with its hit, and any ends with its time or a lost session.
+// A count of passes is lost with its breakpoint, so rearm disables such a breakpoint, and fails.
 func (s *session) rearm(ctx context.Context) error {
 	list, err := api.GetBreakpoints.Call(ctx, s.rpc, api.None{})
 	if err != nil {
 		return err
 	}
 	for _, b := range s.breakpoints {
-		_, mayHit := b.test().After(b.TotalHitCount)
 		isListed := slices.ContainsFunc(list.Breakpoints, func(set api.Breakpoint) bool { return set.ID == b.fleetID() })
-		if !mayHit || isListed && !b.isEnding {
+		if !isListed && !b.isEnding && s.hasHadSnapshot(ctx, b) {
+			if !b.hasHeardHit {
+				continue // until that has been shown and counted
+			}
+			b.countHit(api.Hit{Breakpoint: b.fleetID()})
+		}
+		if _, mayHit := b.test().After(b.TotalHitCount); !mayHit || isListed && !b.isEnding {
 			continue
+		}
+		if !b.isEnding && b.HitCond != "" && !b.Disabled {
+			b.Disabled = true
+			return fmt.Errorf("breakpoint %d is now disabled, since the fleet has lost it and its count of passes, as when `lull dlv` is out of touch for 8 s; "+
+				"set it anew, or enable it to count on from %d", b.ID, b.TotalHitCount)
 		}
 		old := b.fleetID()
 		err := s.arm(ctx, b, b.breakpointView)

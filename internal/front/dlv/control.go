@@ -148,6 +148,7 @@ func (s *session) unlocked(wait func()) {
 
 // resume ends only a stop that the client was shown, and waits for the next.
 func (s *session) resume(ctx context.Context) (state, error) {
+	s.countSteppedPasses(ctx)
 	err := s.rearm(ctx)
 	if err == nil && s.stop != nil && s.stop.number != 0 {
 		var fleet api.FleetState
@@ -184,6 +185,9 @@ func (s *session) resume(ctx context.Context) (state, error) {
 		case hasRejoined:
 			err = s.rearm(ctx)
 		case !s.fleet.Tells(hit):
+			if b != nil {
+				err = s.noteUnshown(ctx, b, hit)
+			}
 		case b == nil:
 			if slices.Contains(s.cleared, hit.Breakpoint) {
 				s.Log.Hit(hit)
@@ -200,6 +204,7 @@ func (s *session) resume(ctx context.Context) (state, error) {
 			err = s.rearm(ctx)
 		default:
 			s.Log.Hit(hit)
+			err = s.noteUnshown(ctx, b, hit)
 		}
 	}
 	return state{}, err
@@ -216,6 +221,9 @@ func (s *session) step(ctx context.Context, kind api.StepKind) (_ state, err err
 	}
 	if err := s.checkStop(ctx); err != nil {
 		return state{}, err
+	}
+	for _, b := range s.breakpoints {
+		b.wasSteppedPast = true
 	}
 	var fleet api.FleetState
 	request := api.StepRequest{Kind: kind, Stop: s.stop.number}
