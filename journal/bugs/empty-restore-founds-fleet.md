@@ -6,4 +6,6 @@ Found by a model tester of bad input. A script's unset variable gave an empty fl
 
 **Fix.** It is refused, as the clients' empty options are.
 
+**Elsewhere.** A model tester of the core found the same for `lull coordinator --join ''`, which is now refused too. An agent with an empty `--join` goes by the ticket in its home, and founds nothing, so that stays.
+
 **Test.** `TestBadOptionsAreRefused` in internal/front/cli.

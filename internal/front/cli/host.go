@@ -124,6 +124,7 @@ func coordinatorCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.recover, "recover", false, "run \"lull recover\" whenever it is needed, as \"lull up\" has it")
 	cmd.Flags().Lookup("recover").Hidden = true
 	cmd.MarkFlagsMutuallyExclusive("join", "restore", "alone")
+	client.RefuseEmpty(cmd.Flags().Lookup("join")) // or a script's unset ticket would found another fleet
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
 		if options.join != "" {
 			return hideTicket(cmd, options.join)

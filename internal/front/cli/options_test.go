@@ -28,6 +28,7 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"hits --last 0":                      "must be more than 0",
 		"break g f --log=":                   "cannot be empty",
 		"coordinator --restore=":             "cannot be empty",
+		"coordinator --join=":                "cannot be empty",
 		"stack --hit=":                       "cannot be empty",
 		"revoke --host --label=":             "cannot be empty",
 		"break g f --hit-count x":            "not a hit count",

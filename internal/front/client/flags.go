@@ -92,11 +92,16 @@ var (
 	notEmpty = strings.Fields("if changes hit process group log hit-count trace label user fleet restore")
 )
 
-const longestKey = "longest"
+const longestKey, notEmptyKey = "longest", "not-empty"
 
 // Limit has CheckFlags refuse a longer duration.
 func Limit(flag *pflag.Flag, longest time.Duration) {
 	flag.Annotations = map[string][]string{longestKey: {longest.String()}}
+}
+
+// RefuseEmpty has CheckFlags refuse an empty value, where another command's option of that name may have one.
+func RefuseEmpty(flag *pflag.Flag) {
+	flag.Annotations = map[string][]string{notEmptyKey: {}}
 }
 
 // CheckFlags refuses the first option that was given a value which makes no sense, whichever command has it.
@@ -120,7 +125,7 @@ func problemWith(flag *pflag.Flag, all *pflag.FlagSet) string {
 		return "cannot be negative"
 	case isNumber && (value == "0" || value == "0s") && slices.Contains(notZero, name):
 		return "must be more than 0"
-	case strings.TrimSpace(value) == "" && slices.Contains(notEmpty, name):
+	case strings.TrimSpace(value) == "" && (slices.Contains(notEmpty, name) || flag.Annotations[notEmptyKey] != nil):
 		return "cannot be empty"
 	case name == "tightest-timeout" && length < leastTimeout:
 		return fmt.Sprintf("must be at least %v, since clocks cannot be kept closer", leastTimeout)
