@@ -97,3 +97,30 @@ func TestDelvesCountHasThePassesBetweenSnapshots(t *testing.T) {
 	}
 	knownbug.Expect(t, "dlv-misses-passes-between-snapshots", showed)
 }
+
+func TestDelvesCountLeavesOutAPassThatItsConditionRuledOut(t *testing.T) {
+	for _, role := range []string{"debug", "snapshot"} {
+		t.Run(role, func(t *testing.T) {
+			s := startShop(t)
+			ann := s.invite("ann", role)
+			d := ann.connectDelve("pricing")
+			set := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
+			if role == "debug" {
+				s.order(1)
+				ann.Wait()
+				rig.Until(t, "the stop is listed", func() bool { return len(rig.Ask[api.HitList](s.User, "hits").Hits) > 0 })
+			} else {
+				rig.Until(t, "the breakpoint has taken its snapshot", func() bool {
+					s.order(1)()
+					return len(rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints) == 0
+				})
+			}
+			set.Cond = "quantity > 100"
+			rig.Check(t, d.AmendBreakpoint(set))
+			set.HitCond = "== 2"
+			rig.Check(t, d.AmendBreakpoint(set))
+			equal(t, "the passes so far", rig.Must(d.GetBreakpoint(set.ID)).TotalHitCount, 0)
+			equal(t, "the fleet's count", rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints[0].HitCondition, "== 2")
+		})
+	}
+}

@@ -26,6 +26,7 @@ type breakpoint struct {
 	hasHeardHit     bool               // a hit of the present one that was not let go has come through Hits
 	wasSteppedPast  bool               // a step may have used up the present one's hit
 	earlierPasses   uint64             // before the present one
+	falsePasses     int                // of the present one, which the fleet has counted though a later condition ruled them out
 	hasNewCondition bool               // the fleet has not run since that was set, so its stops were tested with the old one
 	// These are the last of fleetIDs to have had an older condition, and an older hit count.
 	lastWithOldCondition, lastWithOldCount int
@@ -191,7 +192,7 @@ func (s *session) arm(ctx context.Context, b *breakpoint, view breakpointView) e
 	view.File, view.Line, view.FunctionName = cmp.Or(view.File, s.localPath(set.File)), cmp.Or(view.Line, set.Line), set.Function
 	b.breakpointView, b.fleetIDs, b.isEnding = view, append(b.fleetIDs, set.ID), false
 	b.earlierPasses, b.isForOneHit = view.TotalHitCount, isForOneHit || spec.Snapshot
-	b.hasHeardHit, b.wasSteppedPast = false, false
+	b.hasHeardHit, b.wasSteppedPast, b.falsePasses = false, false, 0
 	return nil
 }
 
@@ -204,7 +205,7 @@ func (s *session) rearm(ctx context.Context) error {
 	}
 	for _, b := range s.breakpoints {
 		isListed := slices.ContainsFunc(list.Breakpoints, func(set api.Breakpoint) bool { return set.ID == b.fleetID() })
-		if !isListed && !b.isEnding && s.hasHadSnapshot(ctx, b) {
+		if !isListed && !b.isEnding && s.snapshotOf(ctx, b) != "" {
 			if !b.hasHeardHit {
 				continue // until that has been shown and counted
 			}
@@ -258,7 +259,7 @@ func (s *session) changeInFleet(ctx context.Context, b *breakpoint, view breakpo
 			return err
 		}
 	}
-	if view.TotalHitCount, err = s.passesOf(ctx, b); err == nil {
+	if view.TotalHitCount, err = s.passesOf(ctx, b, view.Cond); err == nil {
 		err = s.arm(ctx, b, view)
 	}
 	if err != nil {

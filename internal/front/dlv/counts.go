@@ -33,8 +33,8 @@ func (b *breakpoint) countHit(hit api.Hit) {
 	b.isEnding = b.isForOneHit
 }
 
-// passesOf returns all of a breakpoint's passes so far, shown or not.
-func (s *session) passesOf(ctx context.Context, b *breakpoint) (uint64, error) {
+// passesOf returns all of a breakpoint's passes so far, shown or not, but for those that its next condition is known to rule out.
+func (s *session) passesOf(ctx context.Context, b *breakpoint, condition string) (uint64, error) {
 	if b.isEnding {
 		return b.TotalHitCount, nil
 	}
@@ -44,26 +44,32 @@ func (s *session) passesOf(ctx context.Context, b *breakpoint) (uint64, error) {
 	list, err := api.GetBreakpoints.Call(ctx, s.rpc, api.None{})
 	for _, set := range list.Breakpoints {
 		if set.ID == b.fleetID() {
-			passes := max(b.TotalHitCount, b.earlierPasses+uint64(max(set.Passes, set.Hits)))
+			passes := max(b.TotalHitCount, b.earlierPasses+uint64(max(set.Passes, set.Hits, b.falsePasses)-b.falsePasses))
 			if next, _ := b.test().After(b.TotalHitCount); set.Hits > 0 && s.awaitsOneStop(b) { // its Passes may lag
 				passes = max(passes, next)
 			}
 			return passes, nil
 		}
 	}
-	if number, ok := b.test().After(b.TotalHitCount); ok && err == nil && s.hasHadSnapshot(ctx, b) {
-		return number, nil
+	if number, ok := b.test().After(b.TotalHitCount); ok && err == nil {
+		if hit := s.snapshotOf(ctx, b); hit != "" && (condition == b.Cond || condition == "" || !s.isFalseAt(ctx, hit, condition)) {
+			return number, nil
+		}
 	}
 	return b.TotalHitCount, err
 }
 
-// hasHadSnapshot reports whether a breakpoint that the fleet no longer lists is known to have ended with its hit, which is listed first.
-func (s *session) hasHadSnapshot(ctx context.Context, b *breakpoint) (found bool) {
+// snapshotOf returns the id of the hit with which a breakpoint has ended, if any. That is listed before the breakpoint is gone.
+func (s *session) snapshotOf(ctx context.Context, b *breakpoint) (id string) {
 	if s.Snapshot && !b.Tracepoint {
 		// A list that is incomplete fails, but gives what it has.
-		_ = client.Hits(ctx, s.rpc, api.HitsRequest{Breakpoint: b.fleetID()}, func(hit api.Hit) { found = found || usesUpSnapshot(hit) })
+		_ = client.Hits(ctx, s.rpc, api.HitsRequest{Breakpoint: b.fleetID()}, func(hit api.Hit) {
+			if usesUpSnapshot(hit) {
+				id = hit.ID
+			}
+		})
 	}
-	return found
+	return id
 }
 
 func usesUpSnapshot(hit api.Hit) bool { return !hit.LetGo && hit.Kind != api.HitUndecided }
@@ -78,7 +84,7 @@ func (s *session) awaitsOneStop(b *breakpoint) bool {
 // countUnshown ends a breakpoint that awaits one stop, if that pass has gone by unshown.
 func (s *session) countUnshown(ctx context.Context, b *breakpoint) {
 	next, _ := b.test().After(b.TotalHitCount)
-	if passes, err := s.passesOf(ctx, b); err == nil && passes >= next {
+	if passes, err := s.passesOf(ctx, b, b.Cond); err == nil && passes >= next {
 		b.TotalHitCount, b.isEnding = passes, true
 	}
 }

@@ -115,12 +115,19 @@ func (s *session) isWanted(ctx context.Context, hit api.Hit) bool {
 	case b.Cond == "", hit.Kind == api.HitStop && !b.hasNewCondition, hit.Kind == api.HitSnapshot && hit.Breakpoint > b.lastWithOldCondition:
 		return true
 	}
-	met, err := api.Eval.Call(ctx, s.rpc, api.EvalRequest{Scope: api.Scope{Hit: hit.ID}, Expr: b.Cond})
-	if err != nil || met.Value != "false" {
+	if !s.isFalseAt(ctx, hit.ID, b.Cond) {
 		return true
+	}
+	if hit.Breakpoint == b.fleetID() && b.HitCond == "" {
+		b.falsePasses++
 	}
 	s.Log.Warnf("Hit %s is not shown: it came as the condition of breakpoint %d was set, and does not meet it.", hit.ID, b.ID)
 	return false
+}
+
+func (s *session) isFalseAt(ctx context.Context, hit, condition string) bool {
+	met, err := api.Eval.Call(ctx, s.rpc, api.EvalRequest{Scope: api.Scope{Hit: hit}, Expr: condition})
+	return err == nil && met.Value == "false"
 }
 
 func (s *session) hasTracepoint() bool {
