@@ -223,8 +223,8 @@ func (a *agent) openPasses() error {
 		DB: a.db, Read: a.readPasses, List: a.hits.listRead, Listed: a.outbox.PassesChanged.Broadcast, Retry: uplink.RetryPause,
 		Fleet:   func() string { return a.orders.Get().Fleet },
 		Backlog: func(now losses.Backlog) { a.losses.NoteBacklog(losses.Unread, now) },
-		Report:  a.hits.report, Undecided: a.hits.undecided, Dropped: a.hits.dropped,
-		Last: a.losses.LastBacklog(losses.Unread), Tested: func(breakpoint int) { a.counts.Recheck(breakpoint) },
+		Report:  a.hits.report, Undecided: a.hits.undecided, Dropped: a.hits.dropped, Left: a.hits.Left,
+		Last: a.losses.LastBacklog(losses.Unread), Losses: a.losses, Tested: func(breakpoint int) { a.counts.Recheck(breakpoint) },
 	})
 	a.counts = counts.New(counts.Config{
 		Dir: a.dir, Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,

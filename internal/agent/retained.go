@@ -40,11 +40,15 @@ type place struct {
 	queue string      // where it waits for a reader or a number, or empty
 	waits func() bool // whether it is still in that queue
 	write losses.Span // that took it to the host's log, if any has
+
+	joins    bool // the reader's queue, which tells its backlog only afterwards
+	isStored bool
+	hasLeft  bool // its queue, whose backlog then lacks it
 }
 
 // retain begins to follow a pass that is on its way to the disk, or to one of its queues. Call stored once it is there.
 func (a *hitService) retain(t *parked.Thread, queue string, waits func() bool) (stored func()) {
-	p := &place{Thread: t, id: hitID(t.Member, t.Hit), queue: queue, waits: waits}
+	p := &place{Thread: t, id: hitID(t.Member, t.Hit), queue: queue, waits: waits, joins: queue == losses.Unread}
 	return a.retainPlace(p)
 }
 
@@ -60,9 +64,45 @@ func (a *hitService) retainPlace(p *place) (stored func()) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.byMember[p.Member] = append(r.byMember[p.Member], p)
-		if p.queue != "" {
+		if p.isStored = true; p.joins {
+			a.losses.InRingWithBacklog(p.queue, int(p.Breakpoint), +1)
+		} else if p.isQueued() {
 			a.losses.InRing(p.queue, int(p.Breakpoint), +1)
 		}
+	}
+}
+
+// isQueued reports whether a queue's backlog has the pass.
+func (p *place) isQueued() bool { return p.queue != "" && !p.hasLeft }
+
+// Left implements outbox.Watcher. A pass may keep its place for long after it has left its queue, and must not then hide the loss of one that waits.
+func (a *hitService) Left(queue string, ids []string) {
+	r := &a.retained
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range ids {
+		if p := r.byID[id]; p != nil && p.queue == queue && !p.hasLeft {
+			if p.hasLeft = true; p.isStored {
+				a.losses.InRingWithBacklog(queue, int(p.Breakpoint), -1)
+			}
+		}
+	}
+}
+
+// giveUpPlaces takes passes that are still in the reader's queue out of their rings, once the sums have them.
+func (a *hitService) giveUpPlaces(ids []string) {
+	r := &a.retained
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	leaving := map[*members.Member][]*place{}
+	for _, id := range ids {
+		if p := r.byID[id]; p != nil && p.isStored {
+			leaving[p.Member] = append(leaving[p.Member], p)
+		}
+	}
+	for m, places := range leaving {
+		r.byMember[m] = slices.DeleteFunc(r.byMember[m], func(p *place) bool { return slices.Contains(places, p) })
+		a.free(places, len(places))
 	}
 }
 
@@ -120,11 +160,14 @@ func (a *hitService) listRead(ctx context.Context, records []hostapi.HitRecord, 
 	if err := a.outbox.Move(ctx, records, remove); err != nil {
 		return err
 	}
+	var waiting []string
 	for i := range records {
 		if records[i].AwaitsVerdict() {
-			a.markSettled(records[i].ID)
+			waiting = append(waiting, records[i].ID)
 		}
 	}
+	a.Left(losses.Unread, waiting)
+	a.giveUpPlaces(waiting)
 	return nil
 }
 
@@ -211,7 +254,7 @@ func (a *hitService) free(places []*place, atLeast int) []*place {
 		if isUnsent {
 			departure.Unsent = append(departure.Unsent, losses.UnsentHit{Breakpoint: int(p.Breakpoint), Write: p.write})
 		}
-		if p.queue != "" {
+		if p.isQueued() {
 			departure.Queued = append(departure.Queued, losses.QueuedPass{Queue: p.queue, Breakpoint: int(p.Breakpoint)})
 		}
 	}

@@ -7,6 +7,6 @@ If the delayed save fell between those, and the agent was killed and lost its di
 
 **Fix.** The delayed save waits while a write's passes are noted in both.
 
-**Left.** The reader's queue notes its two numbers in the other order. By reading, the same moment there could make a loss too small by one write, if more passes wait than their ring holds.
+**The reader's queue** noted its two numbers in the other order, so the same moment there made a loss too small by one write. Its count of passes in rings now changes in one step with its backlog.
 
-**Test.** `TestAWaitingPassIsNotNotedAsOnTheDiskAlone` in internal/agent/outbox.
+**Test.** `TestAWaitingPassIsNotNotedAsOnTheDiskAlone` in internal/agent/outbox, and `TestAPassThatJoinsTheReadersQueueHidesNoLoss` in internal/agent.

@@ -258,6 +258,7 @@ func (c *count) request() hostapi.CountRequest {
 
 // call sends a request, and takes in its answer.
 func (c *count) call(ctx context.Context, client *rpc.Client, request hostapi.CountRequest) error {
+	c.table.config.Losses.NoteReport(c.Breakpoint)
 	if len(request.Passes) > 0 {
 		c.table.config.Losses.NoteOffer(c.Breakpoint)
 	}

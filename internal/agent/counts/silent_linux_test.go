@@ -37,7 +37,7 @@ func TestOnlyACountWithNothingToSayIsSilent(t *testing.T) {
 			defer db.Close()
 			table := New(Config{
 				Counters: must.Get(trap.OpenCounters(filepath.Join(t.TempDir(), "counts"))), Outbox: must.Get(outbox.Open(db, new(losses.Table))),
-				Now: func() int64 { return 1 }, Unread: func(int) bool { return false },
+				Now: func() int64 { return 1 }, Unread: func(int) bool { return false }, Losses: new(losses.Table),
 				Untested: func(int) (none hostapi.Unoffered) { return none },
 			})
 			c := must.Get(table.get(Spec{Breakpoint: 1, Key: 7, HitCondition: test.condition, Times: 1}))

@@ -5,12 +5,15 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hitlog"
 )
 
 // A Backlog is the passes that wait in one queue on the host's disk.
 type Backlog struct {
 	Stored  uint64      `json:"stored"`            // how many have ever joined it
 	Waiting map[int]int `json:"waiting,omitempty"` // by breakpoint
+	// Writer names the agent that last changed Stored, and so tells this disk from another. It is 0 on those of older releases.
+	Writer hitlog.Run `json:"writer,omitempty"`
 	// Oldest has, by breakpoint, what Stored was with the first that still waits. Only the reader's queue needs it.
 	Oldest map[int]uint64 `json:"oldest,omitempty"`
 }
@@ -23,6 +26,14 @@ func (l *Table) InRing(queue string, breakpoint, sign int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.addInRing(queue, breakpoint, sign)
+}
+
+// InRingWithBacklog is InRing for a pass that joins its queue or leaves it. It takes effect with that queue's next NoteBacklog,
+// or else a save between the two could hide the loss of another pass, or count this one as lost.
+func (l *Table) InRingWithBacklog(queue string, breakpoint, sign int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.inRingsNext[QueuedPass{queue, breakpoint}] += sign
 }
 
 func (l *Table) addInRing(queue string, breakpoint, sign int) {
@@ -38,8 +49,14 @@ func (l *Table) addInRing(queue string, breakpoint, sign int) {
 func (l *Table) NoteBacklog(queue string, now Backlog) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for pass, change := range l.inRingsNext {
+		if pass.Queue == queue {
+			l.addInRing(queue, pass.Breakpoint, change)
+			delete(l.inRingsNext, pass)
+		}
+	}
 	was := l.counts.Backlogs[queue]
-	if now.Stored == was.Stored && maps.Equal(now.Waiting, was.Waiting) {
+	if now.stamp() == was.stamp() && maps.Equal(now.Waiting, was.Waiting) {
 		return
 	}
 	if now.Stored < was.Stored {
@@ -48,7 +65,7 @@ func (l *Table) NoteBacklog(queue string, now Backlog) {
 	if queue == Uncounted {
 		maps.DeleteFunc(l.counts.Offered, func(breakpoint int, _ bool) bool { return now.Waiting[breakpoint] == 0 })
 	}
-	l.counts.Backlogs[queue] = Backlog{now.Stored, maps.Clone(now.Waiting), maps.Clone(now.Oldest)}
+	l.counts.Backlogs[queue] = Backlog{now.Stored, maps.Clone(now.Waiting), now.Writer, maps.Clone(now.Oldest)}
 	if l.saveSoon(); now.Stored < was.Stored {
 		l.saveNow() // the disk's total is about to be raised, and the next agent could then not tell that it is old
 	}
@@ -64,6 +81,7 @@ func (b Backlog) length() (passes int) {
 func (l *Table) chargeLostBacklog(queue string, was, now Backlog) {
 	joined := int(was.Stored - now.Stored)
 	noneLeft := was.length()-now.length() == joined // so all that the old disk has were still waiting
+	missing := missingHits{unsentHits: unsentHits{Span: Span{was.Stored, was.stamp()}}}
 	for breakpoint, waiting := range was.Waiting {
 		lost, reason := min(waiting, joined), api.WaitedOnLostDisk
 		if noneLeft {
@@ -73,8 +91,11 @@ func (l *Table) chargeLostBacklog(queue string, was, now Backlog) {
 			reason = api.AtMostOnLostDisk
 		}
 		if lost -= l.comeAgain[queue][breakpoint]; lost > 0 {
-			l.chargeLost(breakpoint, Source{}, lost, reason)
+			missing.Charges = append(missing.Charges, l.chargeForNow(breakpoint, lost, reason))
 		}
+	}
+	if was.Writer != 0 && len(missing.Charges) > 0 {
+		l.addMissing(missing)
 	}
 }
 

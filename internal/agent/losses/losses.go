@@ -44,6 +44,7 @@ type Table struct {
 	copies      map[int]int            // see CountCopy
 	openRuns    map[runKey]*Run        // the latest of each key
 	comeAgain   map[string]map[int]int // the last agent's InRings
+	inRingsNext map[QueuedPass]int     // see InRingWithBacklog
 }
 
 type lossCounts struct {
@@ -73,7 +74,7 @@ func Open(dir members.RunDir, orders hostapi.Orders, tell func(), fleetTime func
 	l := &Table{dir: dir, tell: tell, fleetTime: fleetTime, copies: map[int]int{}, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
 	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
 	l.counts.Backlogs, l.counts.InRuns, l.openRuns = map[string]Backlog{}, map[uint64]map[int]unlistedCounts{}, map[runKey]*Run{}
-	l.counts.Offered, l.counts.Departed = map[int]bool{}, map[uint64][]uint64{}
+	l.counts.Offered, l.counts.Departed, l.inRingsNext = map[int]bool{}, map[uint64][]uint64{}, map[QueuedPass]int{}
 	if err := members.ReadJSON(dir.LossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

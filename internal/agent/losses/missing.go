@@ -22,6 +22,8 @@ type missingHits struct {
 type runCharge struct {
 	Passes int `json:"passes"`
 	Run    Run `json:"run"`
+	// Overtaken matters only for passes that waited; see NoteReport.
+	Overtaken bool `json:"overtaken,omitempty"`
 }
 
 // chargeMissing tells the owners of the hits that came after some write.
@@ -36,10 +38,18 @@ func (l *Table) chargeMissing(unsent unsentHits, kept uint64) {
 		reason = api.AtMostOnLostDisk
 	}
 	for breakpoint, count := range unsent.Hits {
-		lost := min(count, int(last-kept))
-		l.chargeLost(breakpoint, Source{}, lost, reason)
-		missing.Charges = append(missing.Charges, runCharge{lost, *l.openRuns[runKey{Source{}, breakpoint, reason}]})
+		missing.Charges = append(missing.Charges, l.chargeForNow(breakpoint, min(count, int(last-kept)), reason))
 	}
+	l.addMissing(missing)
+}
+
+// chargeForNow is chargeLost for passes that may return.
+func (l *Table) chargeForNow(breakpoint, lost int, reason string) runCharge {
+	l.chargeLost(breakpoint, Source{}, lost, reason)
+	return runCharge{Passes: lost, Run: *l.openRuns[runKey{Source{}, breakpoint, reason}]}
+}
+
+func (l *Table) addMissing(missing missingHits) {
 	l.counts.Missing = append(l.counts.Missing[max(0, len(l.counts.Missing)+1-maxMissing):], missing)
 }
 
@@ -69,7 +79,7 @@ func (l *Table) takeBackReturned(here, there hitlog.Versions) {
 	byRun := map[string]runCharge{}
 	for _, m := range returned {
 		for _, c := range m.Charges {
-			byRun[c.Run.ID] = runCharge{byRun[c.Run.ID].Passes + c.Passes, c.Run}
+			byRun[c.Run.ID] = runCharge{Passes: byRun[c.Run.ID].Passes + c.Passes, Run: c.Run}
 		}
 	}
 	for _, c := range byRun {

@@ -42,6 +42,7 @@ type Outbox struct {
 	log           hitlog.Watched
 	unlistedSince *hitlog.Versions // what the coordinator had when the disk refused listDropped; only Offer uses it
 	losses        *losses.Table
+	writer        hitlog.Run   // see losses.Backlog
 	overdue       atomic.Int32 // writes; see unlessStalled
 	noting        sync.Mutex   // see noteBacklog
 	removing      sync.Mutex   // see removeWhenAble
@@ -71,6 +72,8 @@ type Outbox struct {
 type Watcher interface {
 	// Written says that new hits are in the host's log.
 	Written(losses.Span, []hostapi.HitRecord)
+	// Left says that a queue lacks some passes. It comes before that queue's backlog is noted.
+	Left(queue string, ids []string)
 	// Delivered says which writes the coordinator has.
 	Delivered(hitlog.Versions)
 }
@@ -82,7 +85,7 @@ type queuedHit struct {
 }
 
 func Open(db *store.DB, lost *losses.Table) (o *Outbox, err error) {
-	o = &Outbox{db: db, losses: lost, expected: map[int]int{}, standingIn: map[string]bool{}, version: 1}
+	o = &Outbox{db: db, losses: lost, writer: hitlog.NewRun(), expected: map[int]int{}, standingIn: map[string]bool{}, version: 1}
 	o.log = hitlog.Watched{Log: hitlog.Log{Limits: KeptHits, Run: hitlog.NewRun()}, Dropped: o.noteDropped}
 	o.dropped.unsaved = map[string]trace{}
 	o.lastUnread, o.unsent = map[int]time.Time{}, map[int]uint64{}
@@ -224,6 +227,10 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 		o.losses.Together(func() { // or a pass might be noted as on the disk, and not yet as in its ring too
 			if isOnDisk {
 				o.noteWaiting(records)
+			} else if o.Watcher != nil {
+				for _, hit := range saved {
+					o.Watcher.Left(losses.Uncounted, []string{hit.record.ID})
+				}
 			}
 			o.dequeue(saved)
 		})
@@ -304,7 +311,7 @@ func (o *Outbox) put(records []hostapi.HitRecord, also func(*store.Tx)) error {
 	err := o.addHits(func(tx *store.Tx) []hostapi.HitRecord {
 		added := o.log.Add(tx, "", hits...)
 		o.dropStandIns(tx, hits)
-		refused = putPasses(tx, passes)
+		refused = putPasses(tx, passes, o.writer)
 		also(tx)
 		return added
 	})

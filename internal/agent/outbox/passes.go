@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
@@ -46,11 +47,12 @@ func passesOf(breakpoint int) store.Log[hostapi.HitRecord] {
 }
 
 // putPasses returns the breakpoint of each pass for which there is no room.
-func putPasses(tx *store.Tx, passes []hostapi.HitRecord) (refused []int) {
+func putPasses(tx *store.Tx, passes []hostapi.HitRecord, writer hitlog.Run) (refused []int) {
 	if len(passes) == 0 {
 		return nil
 	}
 	editRoom(tx, func(room *waitingRoom) {
+		room.Writer = writer
 		for _, pass := range passes {
 			if stored, found := passWithID(tx, pass.Breakpoint, pass.ID); found && stored.Waits == pass.Waits { // by the last agent
 				continue
@@ -131,7 +133,8 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 	}
 	defer o.Touch()
 	defer o.noteBacklog()
-	return len(done) + len(renumbered), o.addHits(func(tx *store.Tx) (added []hostapi.HitRecord) {
+	var left []string
+	err = o.addHits(func(tx *store.Tx) (added []hostapi.HitRecord) {
 		if first, _ := log.Get(tx, indexes[0]); first.ID != passes[0].ID { // they have been dropped
 			return added
 		}
@@ -143,6 +146,7 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 				log.Delete(tx, indexes[i])
 				passIndexes.Delete(tx, passes[i].ID)
 				room.leave(&passes[i])
+				left = append(left, passes[i].ID)
 			}
 		})
 		added = o.log.Add(tx, "", hits...)
@@ -153,6 +157,10 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 		withPasses.Delete(tx, uint64(breakpoint))
 		return added
 	})
+	if err == nil && o.Watcher != nil {
+		o.Watcher.Left(losses.Uncounted, left)
+	}
+	return len(done) + len(renumbered), err
 }
 
 // FullSince returns the fleet time of the first of a breakpoint's passes that had no room to wait, or 0.

@@ -23,7 +23,7 @@ func TestASecondLostDiskIsNoticed(t *testing.T) {
 	old.losses.Flush()
 	before := old.losses.At(1)
 	must.Get(Open(old.db, old.losses))
-	if old.losses.Flush(); old.losses.At(1) != before+1 {
-		t.Errorf("%d passes count as lost with the second disk, which had 1", old.losses.At(1)-before)
+	if old.losses.Flush(); before != 3 || old.losses.At(1) != 1 { // the first disk's are back
+		t.Errorf("%d passes count as lost with the first disk, which had 3, and %d with the second, which had 1", before, old.losses.At(1))
 	}
 }

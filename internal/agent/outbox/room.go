@@ -93,11 +93,18 @@ func (r *waitingRoom) leave(pass *hostapi.HitRecord) {
 // or else the loss of that disk in turn could go unnoticed.
 func (o *Outbox) resumeBacklog() {
 	last := o.losses.LastBacklog(losses.Uncounted).Stored
-	if o.noteBacklog(); o.losses.LastBacklog(losses.Uncounted).Stored >= last {
+	o.noteBacklog()
+	found := o.losses.LastBacklog(losses.Uncounted)
+	total, hasReturned := o.losses.ResumeAt(found, last)
+	if total == found.Stored && !hasReturned {
 		return
 	}
-	_ = o.db.Update(func(tx *store.Tx) { editRoom(tx, func(room *waitingRoom) { room.Stored = last }) }) // the database reports its own trouble
-	o.noteBacklog()
+	err := o.db.Update(func(tx *store.Tx) { // the database reports its own trouble
+		editRoom(tx, func(room *waitingRoom) { room.Stored, room.Writer = total, o.writer })
+	})
+	if o.noteBacklog(); err == nil && hasReturned {
+		o.losses.TakeBack(found, nil)
+	}
 }
 
 // noteBacklog follows each change of the passes that wait.

@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/agent/pass"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 )
@@ -62,6 +63,10 @@ type Config struct {
 	Backlog func(losses.Backlog)
 	// Last is what the last agent of this boot said in that way. See wasCounted.
 	Last losses.Backlog
+	// Losses, if it is set, gives back the passes of a disk that was taken for lost.
+	Losses *losses.Table
+	// Left, if it is set, tells of copies that have left the disk, before Backlog does.
+	Left func(queue string, ids []string)
 	// Tested, if it is set, follows each pass that leaves those of Untested.
 	Tested func(breakpoint int)
 	// Retry is the time between attempts at the copies on the disk.
@@ -85,6 +90,7 @@ type entry struct {
 type Queue struct {
 	config  Config
 	changed notify.Signal
+	writer  hitlog.Run // see losses.Backlog
 
 	// Only Run uses these.
 	stored  int // bytes
@@ -104,14 +110,14 @@ type Queue struct {
 
 // Open returns a queue that goes on with the copies in a database.
 func Open(config Config) (*Queue, error) {
-	q := &Queue{config: config, failing: map[uint64]*pass.Pass{}, uncounted: map[int]int{}, ids: map[string]bool{}}
+	q := &Queue{config: config, writer: hitlog.NewRun(), failing: map[uint64]*pass.Pass{}, uncounted: map[int]int{}, ids: map[string]bool{}}
 	q.backlog.Waiting, q.untested = map[int]int{}, map[int]map[string]int64{}
-	var readBefore []uint64
+	readBefore := map[uint64]int{} // breakpoints, by index
 	err := config.DB.View(func(tx *store.Tx) {
-		q.backlog.Stored = everStored.At(tx, "ever")
+		q.backlog.Stored, q.backlog.Writer = everStored.At(tx, "ever"), hitlog.Run(everStored.At(tx, "writer"))
 		for index, c := range log.After(tx, 0) {
 			if wasCounted(c, config.Last) {
-				readBefore = append(readBefore, index)
+				readBefore[index] = c.Record.Breakpoint
 				continue
 			}
 			q.noteUntested(&c.Record)
@@ -122,10 +128,14 @@ func Open(config Config) (*Queue, error) {
 	if err != nil {
 		return nil, err
 	}
-	if q.tellBacklog(); q.backlog.Stored < config.Last.Stored || len(readBefore) > 0 {
-		q.catchUp(readBefore)
-	}
+	q.tellBacklog()
+	q.catchUp(readBefore)
 	return q, nil
+}
+
+func (q *Queue) putTotal(tx *store.Tx, stored uint64) {
+	everStored.Put(tx, "ever", stored)
+	everStored.Put(tx, "writer", uint64(q.writer))
 }
 
 // account notes that a copy has reached the disk, or left it.
@@ -317,6 +327,7 @@ func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
 	}
 	var hits []hostapi.HitRecord
 	var ended []entry
+	var ids []string
 	var reports []func()
 	for i, e := range batch {
 		p := q.resume(&e, readings[i])
@@ -333,7 +344,7 @@ func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
 		default: // the outbox numbers it, if it counts
 			hits = append(hits, e.Record.WithUnread(p.Unread()))
 		}
-		ended = append(ended, e)
+		ended, ids = append(ended, e), append(ids, e.Record.ID)
 	}
 	err = q.config.List(ctx, hits, func(tx *store.Tx) {
 		for _, e := range ended {
@@ -342,6 +353,9 @@ func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
 	})
 	if err != nil {
 		return failurePause
+	}
+	if q.config.Left != nil {
+		q.config.Left(losses.Unread, ids)
 	}
 	for _, e := range ended {
 		q.account(e.Copy, -1)
@@ -408,12 +422,12 @@ func (q *Queue) store(entries []entry) {
 				entries[i].Serial = q.backlog.Stored + 1 + uint64(i)
 				entries[i].index = log.Append(tx, entries[i].Copy)
 			}
-			everStored.Put(tx, "ever", q.backlog.Stored+uint64(len(entries)))
+			q.putTotal(tx, q.backlog.Stored+uint64(len(entries)))
 		})
 	}
 	for _, e := range entries {
 		if err == nil {
-			q.backlog.Stored++
+			q.backlog.Stored, q.backlog.Writer = q.backlog.Stored+1, q.writer
 			q.account(e.Copy, +1)
 			q.lanes.add(ticket{e.index, e.Serial, e.Record.Breakpoint, e.bytes()})
 		}

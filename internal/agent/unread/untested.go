@@ -2,6 +2,8 @@ package unread
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/base/store"
@@ -82,16 +84,26 @@ func wasCounted(c Copy, last losses.Backlog) bool {
 }
 
 // catchUp removes such copies from an old disk, and keeps that from giving out serials again.
-func (q *Queue) catchUp(indexes []uint64) {
-	stored := max(q.backlog.Stored, q.config.Last.Stored)
+func (q *Queue) catchUp(readBefore map[uint64]int) {
+	found := q.backlog
+	stored, hasReturned := max(found.Stored, q.config.Last.Stored), false
+	if q.config.Losses != nil {
+		stored, hasReturned = q.config.Losses.ResumeAt(found, stored)
+	}
+	if stored == found.Stored && !hasReturned && len(readBefore) == 0 {
+		return
+	}
 	err := q.config.DB.Update(func(tx *store.Tx) {
-		for _, index := range indexes {
+		for index := range readBefore {
 			log.Delete(tx, index)
 		}
-		everStored.Put(tx, "ever", stored)
+		q.putTotal(tx, stored)
 	})
-	if err == nil { // or else the next agent tries
-		q.backlog.Stored = stored
-		q.tellBacklog()
+	if err != nil { // the next agent tries
+		return
+	}
+	q.backlog.Stored, q.backlog.Writer = stored, q.writer
+	if q.tellBacklog(); hasReturned {
+		q.config.Losses.TakeBack(found, slices.Compact(slices.Sorted(maps.Values(readBefore))))
 	}
 }
