@@ -6,4 +6,6 @@ Found by a model tester of disk and network faults. This is what is left of [sta
 
 **Tried.** No backlog now begins on a stalled disk, and `Move` goes round a full one. It cannot simply give up on a stalled write: the queue reuses its indexes, so a removal that is made twice could take a later copy.
 
+A `Move` that leaves its one write pending, and sends the hits the usual way, was built and dropped. It sent all 200 stored passes of a test, but only 64 if one new pass came, since storing that pass stalls the queue too. Each pending removal also lets a kill [count a pass twice](waiting-pass-counted-twice.md).
+
 **Test.** `TestStoredPassesLeaveAStalledDisk` in internal/agent/outbox expects the failure.

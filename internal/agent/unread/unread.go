@@ -302,7 +302,7 @@ func (q *Queue) askAtLength(ctx context.Context, entries []entry, patience time.
 
 // readStored reads the oldest copies of the lane whose turn it is, and returns how long to wait before the next.
 func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
-	if _, err := q.ask(ctx, nil, readTimeout); err != nil { // so the disk is not read in vain
+	if _, err := q.askAtLength(ctx, nil, readTimeout); err != nil { // so the disk is not read in vain
 		return q.config.Retry
 	}
 	lane := q.lanes.next()
