@@ -46,7 +46,8 @@ type controller struct {
 	cache  *clusterCache
 	status atomic.Pointer[api.Status] // nil while no coordinator answers
 
-	verdicts verdicts
+	verdicts   verdicts
+	unanswered time.Time // since when replaceCoordinators has found no status
 }
 
 // Run serves until ctx ends.

@@ -22,10 +22,7 @@ const joinTime = 20 * time.Second
 // replaceCoordinators deletes the coordinators' pods that should start again. Kubernetes would update all three at once,
 // and each might then start on a node that lacks its home. It reads no cache, since another replica may just have deleted one.
 func (c *controller) replaceCoordinators(ctx context.Context) (err error) {
-	status := c.status.Load()
-	if status != nil && isHeld(status) { // the loss of the leader would end the pause
-		return nil
-	}
+	mayBeHeld := c.mayBeHeld()
 	all := meta.ListOptions{LabelSelector: kube.PartLabel + "=coordinator"}
 	sets, setsErr := c.Cluster.AppsV1().StatefulSets(c.Namespace).List(ctx, all)
 	pods, podsErr := c.Cluster.CoreV1().Pods(c.Namespace).List(ctx, all)
@@ -33,11 +30,33 @@ func (c *controller) replaceCoordinators(ctx context.Context) (err error) {
 		return errors.Join(setsErr, podsErr)
 	}
 	for _, pod := range toReplace(sets.Items, pods.Items, c.cache.nodesByName(), time.Now()) {
+		if mayBeHeld && !c.refusesAnAgent(&pod.Pod) { // the loss of the leader would end the pause
+			continue
+		}
 		slog.Info("replacing a coordinator's pod", "pod", pod.Name, "node", pod.Spec.NodeName)
 		options := meta.DeleteOptions{Preconditions: meta.NewUIDPreconditions(string(pod.UID))}
 		err = errors.Join(err, unlessRaced(c.Cluster.CoreV1().Pods(c.Namespace).Delete(ctx, pod.Name, options)))
 	}
 	return err
+}
+
+// mayBeHeld takes no answer for a pause, as just after this controller's start. No pause outlasts joinTime without a leader.
+func (c *controller) mayBeHeld() bool {
+	if status := c.status.Load(); status != nil {
+		c.unanswered = time.Time{}
+		return isHeld(status)
+	}
+	c.unanswered = cmp.Or(c.unanswered, time.Now())
+	return time.Since(c.unanswered) < joinTime
+}
+
+// refusesAnAgent reports whether an agent of another image has exited, as it does beside a coordinator of another protocol.
+// Kubelet then restarts it ever later, and its node's new pods would start outside the fleet.
+func (c *controller) refusesAnAgent(coordinator *core.Pod) bool {
+	return slices.ContainsFunc(c.ownPods("agent"), func(agent *core.Pod) bool {
+		return agent.Spec.Containers[0].Image != coordinator.Spec.Containers[0].Image &&
+			slices.ContainsFunc(agent.Status.ContainerStatuses, func(s core.ContainerStatus) bool { return s.RestartCount > 0 })
+	})
 }
 
 // A coordinatorPod is what the choice of pods goes by.

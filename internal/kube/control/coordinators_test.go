@@ -3,13 +3,18 @@ package control
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	apps "k8s.io/api/apps/v1"
 	core "k8s.io/api/core/v1"
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/client-go/kubernetes/fake"
+	"k8s.io/client-go/tools/cache"
 
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/kube"
 )
 
@@ -90,4 +95,48 @@ func replaced(fleet string) string {
 		got += pod.Name
 	}
 	return got
+}
+
+func TestCoordinatorsWaitForAPauseThatTheControllerHasYetToHearOf(t *testing.T) {
+	paused := new(api.Status)
+	paused.State = api.Paused
+	for name, test := range map[string]struct {
+		status        *api.Status
+		agentImage    string
+		agentRestarts int32
+		replacedAfter time.Duration
+	}{
+		"the fleet runs":               {&api.Status{}, "old", 0, 0},
+		"no coordinator ever answers":  {nil, "old", 0, joinTime},
+		"it is paused":                 {paused, "new", 0, time.Minute},
+		"an old agent has restarted":   {paused, "old", 1, time.Minute},
+		"a new agent has been refused": {paused, "new", 1, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			object := func(part string) meta.ObjectMeta {
+				return meta.ObjectMeta{Namespace: "lull", Name: part, UID: types.UID(part), Labels: map[string]string{kube.PartLabel: part}}
+			}
+			set := &apps.StatefulSet{ObjectMeta: object("coordinator"), Status: apps.StatefulSetStatus{UpdateRevision: "new"}}
+			pod := &core.Pod{ObjectMeta: object("coordinator"), Spec: core.PodSpec{Containers: []core.Container{{Image: "old"}}}}
+			pod.OwnerReferences = []meta.OwnerReference{{UID: set.UID, Controller: new(true)}}
+			agent := &core.Pod{ObjectMeta: object("agent"), Spec: core.PodSpec{Containers: []core.Container{{Image: test.agentImage}}}}
+			agent.Status.ContainerStatuses = []core.ContainerStatus{{RestartCount: test.agentRestarts}}
+			c := &controller{
+				Config: Config{Cluster: fake.NewClientset(set, pod), Namespace: "lull"},
+				cache:  &clusterCache{pods: cache.NewStore(cache.MetaNamespaceKeyFunc), nodes: cache.NewStore(cache.MetaNamespaceKeyFunc)},
+			}
+			must.Succeed(t, c.cache.pods.Add(agent))
+			c.status.Store(test.status)
+			began := time.Now()
+			for ; time.Since(began) < time.Minute; time.Sleep(period) {
+				must.Succeed(t, c.replaceCoordinators(t.Context()))
+				if len(must.Get(c.Cluster.CoreV1().Pods("lull").List(t.Context(), meta.ListOptions{})).Items) == 0 {
+					break
+				}
+			}
+			if waited := time.Since(began); waited != test.replacedAfter {
+				t.Errorf("if %s, it waits for %v of a minute, and not %v", name, waited, test.replacedAfter)
+			}
+		})
+	}
 }
