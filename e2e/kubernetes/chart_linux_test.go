@@ -1,6 +1,7 @@
 package kubernetes_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,6 +9,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"lull.example/lull/internal/base/knownbug"
 )
 
 // This release of Helm renders a chart with no more of a cluster than the chart's own lookups.
@@ -70,11 +73,21 @@ func TestTheChartReplacesNoAgentWhileALoneCoordinatorMustWait(t *testing.T) {
 		{"a", tainted, "image=lull:new,tolerations[0].key=retiring,tolerations[0].value=late,tolerations[1].operator=Exists,tolerations[1].effect=NoExecute", true},
 		{"a", tainted, "image=lull:new,tolerations[0].key=retiring,tolerations[0].value=soon", false},
 		{"a", cordoned, "image=lull:dev", false},
-		{"abc", cordoned, "image=lull:new", false},
 	} {
 		out, err := renderUpgrade(t, test.installed, test.node, test.values)
 		if (err != nil) != test.refused || strings.Contains(out, "keeps new pods away") != test.refused {
 			t.Errorf("want %+v, and got %v:\n%.500s", test, err, out)
 		}
 	}
+}
+
+func TestTheChartReplacesNoAgentWhileThreeCoordinatorsHaveNoNode(t *testing.T) {
+	out, err := renderUpgrade(t, "abc", `"unschedulable": true`, "image=lull:new")
+	var showed error
+	if err == nil {
+		showed = errors.New("the agents get the new image, though no node takes a coordinator's new pod")
+	} else if !strings.Contains(out, "execution error") { // which is how Helm reports the chart's own refusal
+		t.Fatalf("%v:\n%.500s", err, out)
+	}
+	knownbug.Expect(t, "waiting-upgrade-strands-agent", showed)
 }

@@ -12,6 +12,6 @@ Found by a model tester of Kubernetes. With no storage class, and the coordinato
 
 **Cost.** A node with a lasting taint needs its toleration in the chart's values, even for `PreferNoSchedule`.
 
-**Left.** The home's node is only preferred, so a node that is too full could still send the pod elsewhere. That was not run. Agents are still replaced first if three coordinators must wait, as with two of three nodes cordoned, or if the node is cordoned just after `helm upgrade`.
+**Left.** The home's node is only preferred, so a node that is too full could still send the pod elsewhere. That was not run. [Other waits](waiting-upgrade-strands-agent.md) still strand an agent.
 
 **Test.** `TestCoordinatorsAreReplacedOnlyWhileTheStateIsSafe` in internal/kube/control, and `TestTheChartReplacesNoAgentWhileALoneCoordinatorMustWait` in e2e/kubernetes.
