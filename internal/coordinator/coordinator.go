@@ -226,8 +226,11 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated
 	c.admin.Roster = c.roster
 }
 
-// unheard names the hosts that a lone coordinator waits for after its start.
-func (c *coordinator) unheard() []string { return c.recoveries.Awaited(c.orders.Get(), c.hosts) }
+// unheard names the hosts that counts wait for: all of a lone coordinator's after its start, and any whose agent has yet to be upgraded.
+func (c *coordinator) unheard() []string {
+	orders := c.orders.Get()
+	return append(c.hosts.NotUpgraded(orders.Roster), c.recoveries.Awaited(orders, c.hosts)...)
+}
 
 func (c *coordinator) keepHouse(ctx context.Context, chores func(context.Context)) {
 	_ = c.recoveries.Await(ctx) // the loop sees the end of ctx

@@ -96,6 +96,8 @@ type Member struct {
 	Name    string         `json:"name"`
 	Address netip.AddrPort `json:"address"`
 	Boot    Boot           `json:"boot,omitzero"` // in which it last joined
+	// Protocol is the one with which it last joined. The fifth release and earlier stored none.
+	Protocol int `json:"protocol,omitempty"`
 }
 
 // A Boot is one run of a machine, as the platform that runs it can look it up.

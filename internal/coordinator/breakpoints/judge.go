@@ -19,8 +19,22 @@ import (
 
 // OpenCounts takes up the counts on a disk.
 func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *hosts.Table, isAlone func() bool, unheard func() []string) *counts.Counts {
-	groupHosts := func(breakpoint int) []string {
+	// A new leader knows nothing of a host's members until that host calls, so each earlier host may have some.
+	earlier := orders.Get().Roster
+	uncalled := func() (names []string) {
+		roster := orders.Get().Roster
+		for id, host := range earlier.ByID {
+			if roster.ByID[id].Name == host.Name && table.Link(id) == nil {
+				names = append(names, host.Name)
+			}
+		}
+		return names
+	}
+	mayPass := func(breakpoint int) []string {
 		intent, hosts := orders.Get().Intents.ByID[breakpoint], map[string]bool{}
+		for _, name := range uncalled() { // first, since one may call meanwhile
+			hosts[name] = true
+		}
 		for _, member := range table.Residents(func(p api.Process) bool { return intent.Covers(p.Group) }) {
 			hosts[member.Link.Name] = true
 		}
@@ -70,10 +84,12 @@ func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *h
 			})
 			return word, err
 		},
-		AbsentFor:  lasting((*hosts.Link).Absence),
+		AbsentFor: func(least time.Duration) []string {
+			return append(uncalled(), lasting((*hosts.Link).Absence)(least)...)
+		},
 		PresentFor: lasting((*hosts.Link).Presence),
-		MayPass:    groupHosts,
-		Sharers:    func(breakpoint int) int { return len(groupHosts(breakpoint)) },
+		MayPass:    mayPass,
+		Sharers:    func(breakpoint int) int { return len(mayPass(breakpoint)) },
 	})
 }
 

@@ -33,11 +33,11 @@ type Fleet struct {
 	Memories func() map[string]hitcount.Memory
 	// Intent returns a breakpoint, if it stands.
 	Intent func(breakpoint int) (hostapi.Intent, bool)
-	// Sharers is how many hosts run a member of a breakpoint's group.
+	// Sharers is how many hosts may run a member of a breakpoint's group.
 	Sharers func(breakpoint int) int
-	// MayPass names the hosts that run a member of a breakpoint's group, or did when they were last heard.
+	// MayPass names the hosts that run a member of a breakpoint's group, or did when they were last heard, or have not been heard.
 	MayPass func(breakpoint int) []string
-	// AbsentFor names the hosts that have been silent or without a session for at least some time.
+	// AbsentFor names the hosts that have been silent or without a session for at least some time, or have not been heard at all.
 	AbsentFor func(time.Duration) []string
 	// PresentFor names those that have been heard for at least some time, with no long break.
 	PresentFor func(time.Duration) []string
@@ -46,6 +46,7 @@ type Fleet struct {
 	// IsAlone says that no other coordinator can take over, so a count goes on though the disk refuses it.
 	IsAlone func() bool
 	// Unheard, if set, names the hosts that have yet to call a lone coordinator since its start. Only they may know of hits that its disk refused.
+	// It also names those whose agents have yet to be upgraded.
 	Unheard func() []string
 }
 

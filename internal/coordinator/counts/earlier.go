@@ -31,6 +31,8 @@ type earlier struct {
 	askedAt  time.Time // the fleet time at which the hosts were last asked
 	isAsking bool
 	absent   map[string]bool // hosts that gave no answer, and have not reported since
+
+	overtaken map[string]time.Time // by host: the fleet time at which passes were last counted without it
 }
 
 type unoffered struct {
@@ -42,7 +44,7 @@ type unoffered struct {
 // note takes a host's word, unless a newer one has come.
 func (e *earlier) note(host string, word hostapi.Waiting) {
 	if e.byEpoch == nil {
-		e.byEpoch, e.absent = map[uint64]unoffered{}, map[string]bool{}
+		e.byEpoch, e.absent, e.overtaken = map[uint64]unoffered{}, map[string]bool{}, map[string]time.Time{}
 	}
 	delete(e.absent, host)
 	if was := e.byEpoch[word.Epoch]; word.Serial > was.Serial {
@@ -53,6 +55,7 @@ func (e *earlier) note(host string, word hostapi.Waiting) {
 // advance forgets the hosts that have left, and stops waiting for those that have held up a pass for too long.
 func (e *earlier) advance(hosts map[string]bool, next time.Time) {
 	maps.DeleteFunc(e.byEpoch, func(_ uint64, u unoffered) bool { return !hosts[u.host] })
+	maps.DeleteFunc(e.overtaken, func(host string, _ time.Time) bool { return !hosts[host] })
 	if e.heldUp.IsZero() || time.Since(e.heldUp) < earlierTime {
 		return
 	}
@@ -124,6 +127,17 @@ func (w *write) silentHosts() []string {
 		isSilent := w.earlier.absent[host] || w.lost[host] && !w.holds
 		return !isSilent || !slices.Contains(w.roster, host)
 	})
+}
+
+// noteOvertaken follows a write that has counted passes. Any that silent hosts have had by then will get later numbers than they should.
+func (w *write) noteOvertaken() {
+	for _, host := range w.silentHosts() {
+		for _, c := range w.calls {
+			if c.arrived.After(w.earlier.overtaken[host]) {
+				w.earlier.overtaken[host] = c.arrived
+			}
+		}
+	}
 }
 
 // withEarlier names the hosts that have passes from before a time, and offer none now. Those that are overdue are named apart.

@@ -47,3 +47,21 @@ func TestANewCountDoesNotWaitForAHostThatWasLostEarlier(t *testing.T) {
 		})
 	}
 }
+
+func TestAHitSaysThatItsHostWasLeftOutOfTheCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, ">= 2", 2)
+		f.logOnAllHosts()
+		f.fleet.AskWaiting = func(context.Context, string, int) (hostapi.Waiting, error) { return hostapi.Waiting{}, nil }
+		f.fleet.AbsentFor = func(time.Duration) []string { return []string{"a"} }
+		f.tell("b", 2, 0, hitcount.Report{Epoch: 20, Wanted: 1}, passAt(2, 1))
+		f.fleet.AbsentFor = func(time.Duration) []string { return nil }
+		f.tell("a", 9, 0, hitcount.Report{Epoch: 10, Wanted: 2}, passAt(1, 1), passAt(9, 2))
+		f.expect("1", "9")
+		for _, hit := range f.listed() {
+			if strings.Contains(hit.Note, "host a did not answer") != (hit.ID == "1") {
+				t.Errorf("hit %s has the note %q", hit.ID, hit.Note)
+			}
+		}
+	})
+}

@@ -177,6 +177,7 @@ func (w *write) keepPromises() {
 }
 
 func (w *write) run() {
+	before := w.book.Total
 	for _, epoch := range w.leavers(w.roster, w.memories) {
 		w.close(epoch)
 	}
@@ -198,6 +199,9 @@ func (w *write) run() {
 	w.skip()
 	w.numberInTurn()
 	w.skip()
+	if w.book.Total > before {
+		w.noteOvertaken()
+	}
 	w.turns.forShare = w.blockedBy == aShare
 	isStalled := !w.hasNumbered && !blocked.IsZero() && time.Since(blocked) >= stallTime
 	for _, c := range w.calls {
@@ -337,6 +341,9 @@ func (w *write) numberInTurn() {
 		}
 		if len(silent) > 0 && w.book.OrderMatters() {
 			p.Record.Note = strings.TrimSuffix("counted ahead of any earlier passes on host "+hosts.NameSome(silent)+", which did not answer; "+p.Record.Note, "; ")
+		}
+		if p.Record.Time.Before(w.earlier.overtaken[c.host]) && w.book.OrderMatters() {
+			p.Record.Note = strings.TrimSuffix("counted after passes that may be later, since host "+c.host+" did not answer; "+p.Record.Note, "; ")
 		}
 		if number, isHit := w.numberOf(p.Record.ID); isHit { // a copy of its disk may have offered it since this call came
 			c.reply.Rulings[p.Record.ID] = hostapi.CountRuling{Met: true, Number: number}

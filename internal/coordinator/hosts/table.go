@@ -234,6 +234,16 @@ func (t *Table) Behind(roster hostapi.Registry[hostapi.Member]) (names []string)
 	return names
 }
 
+// NotUpgraded names the hosts of a roster that cannot join until their agents are replaced, though their members may run.
+func (t *Table) NotUpgraded(roster hostapi.Registry[hostapi.Member]) (names []string) {
+	for id, member := range roster.ByID {
+		if member.Protocol != hostapi.Protocol && t.Link(id) == nil {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
 // Lacking names the hosts of a roster that are not known to have a breakpoint as it is now.
 func (t *Table) Lacking(roster hostapi.Registry[hostapi.Member], id int, intent hostapi.Intent) (names []string) {
 	for host, member := range roster.ByID {

@@ -117,7 +117,7 @@ func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, addres
 				orders.Roster, link.ID = orders.ReserveHost(r.began)
 			}
 			link.ID = cmp.Or(link.ID, orders.NextHost())
-			orders.Roster = orders.Roster.With(link.ID, hostapi.Member{Name: name, Address: address, Boot: request.Boot})
+			orders.Roster = orders.Roster.With(link.ID, hostapi.Member{Name: name, Address: address, Boot: request.Boot, Protocol: request.Protocol})
 		}
 	})
 	if err != nil {

@@ -1,0 +1,14 @@
+# After an upgrade or a change of leader, a count picked wrong passes and named no host
+
+- **Found by:** a model tester of upgrades.
+- **How it showed:** Three coordinators were upgraded from the fifth release, and then an agent every 4 s. `--hit-count %10` listed passes 52, 67, 82 and so on, with no note.
+  With no upgrade, a host was cut off and the leader restarted. `--hit-count 3` gave pass 5, with no note.
+- **Cause:** A new leader waited 3 s for its hosts, and no old agent can call it. It knows a group's hosts only from their calls, so it did not name the others either.
+- **Fix:** The roster has the protocol with which each host last joined, and counts wait for those of another one. So the upgrade's counts are exact.
+  Any other host that has yet to call the leader is taken for an absent host of every group. Hits name it, and no other host gets the whole count.
+  A hit on a host that the count has gone on without says so too, since it got a later number than it should.
+- **Cost:** The roster has a new field. A host that is gone at an upgrade holds up the counts that stand until it is dropped or forgotten, and `lull breakpoints` names it.
+  While a host has not called the leader, hits name it even if it has no member of their group, and `%` on a group's only host costs what it does on several. Not measured.
+- **Left:** Outside an upgrade the count [still goes ahead](agent-restart-picks-wrong-pass.md) of a host that is away. Waiting for it would let one lost machine stop every count after an election.
+  Which hosts were left out is not stored, so after a further change of leader their late hits have no note.
+- **Test:** `TestALeaderOfSeveralHasCountsWaitOnlyForAgentsThatAreNotUpgraded`, `TestANewLeadersHitNamesOnlyTheHostThatHasNotCalledIt`, `TestAHitSaysThatItsHostWasLeftOutOfTheCount`.
