@@ -31,5 +31,25 @@ But the fleet took 3 s longer to start in 7 of those 18, against 1. A guess is t
 
 ## Another at a first breakpoint
 
-`TestSlowHosts` once had an election 0.8 s after its start, in a whole run of the tests. Just before, services had stood still for 23 to 54 ms at a time. It then passed in every one of 24 runs on eight cores, beside other fleets.
-Whether the machine stalled, or the first breakpoint took the cores, is not known. [Short stops of the whole fleet](jumps.md#the-sixth-release) are most common at that moment.
+`TestSlowHosts` once had an election in Fernhill's ledger, 0.8 s after the load was steady, in a whole run of the tests. It then passed in every one of 24 runs on eight cores, beside other fleets.
+In the half second before, the checker counted 113 gaps of over 20 ms, which is four or five for each process. One process had five, of 23, 23, 23, 54 and 46 ms.
+
+A short form of the test listed the gaps in the 1.5 s after its first `break`. None had an election, or came near.
+
+| Where | Runs | Longest gap, ms |
+|---|---|---|
+| Eight cores | 8 | 6 |
+| With 64 busy loops in the fleet's scheduling group, on another core | 5 | 6 |
+| While another program took 48 GiB, of which much was new to the virtual machine | 6 | 8 |
+| Five cores, while `e2e/sharing`, `e2e/shapes` and `e2e/frontend` ran on four others | 18 | 6 |
+| Three cores | 5 | 16 |
+
+**The machine has a beat of 100 ms.** With no fleet on them, nine cores each ran a loop that read the clock for 40 s. The loops lost 2 to 6.5 ms 62 times, neither running nor waiting for a core.
+Of those, 46 began in the same 10 ms of each 100, often on several cores at once. Real-time threads woke late at that point too. So the virtual machine's host takes its cores at that beat.
+
+Off that beat, a real-time thread on one core woke 26, 36 and 41 ms late, in 40 minutes beside fleets and builds.
+
+Five gaps in half a second fit the beat. But it was never seen to last 20 ms, even in a few seconds with 26 to 29 of the 32 cores busy. So **the cause is not proven**, and nothing was changed.
+The next thing to try is that loop on one core, through a whole run of the tests.
+
+Chromium's software renderer binds its threads to the machine's first cores, whatever lane it began in. They took 0.04 s of CPU time in the page's tests, so they are not the cause.

@@ -43,3 +43,18 @@ The newer commit's jumps were larger in seven pairs. In the last two, which were
 
 The checker counted more pauses than there were stops in nine of its runs, against three. The last three pairs also listed their pauses. The five extra ones there lasted 7 to 9 ms, and four came while the first breakpoint was being set.
 So the whole fleet sometimes stands still for a moment, in both releases. Which fix makes that more common, or slows the stack, was not found.
+
+## A smaller fleet's first breakpoint
+
+170 processes on eight hosts took about half of eight or nine cores. Each run set one breakpoint that never hits. The commits took turns.
+
+| | Series | Runs | With a pause that nobody asked for | Gaps of over 10 ms in 1.5 s, median | Longest gap, ms: median and most |
+|---|---|---|---|---|---|
+| 271bf329 | 1; 2 | 18; 16 | 0; 3 | 6; 12 | 20, 48; 21, 52 |
+| c9f43fae | 1; 2; 3 | 18; 16; 12 | 5; 4; 5 | 9; 42; 22 | 23, 38; 33, 57; 27, 80 |
+| c9f43fae without the shorter period of 962acc42 | 2; 3 | 16; 12 | 5; 5 | 12; 30 | 22, 65; 37, 59 |
+
+No service noticed anything in the 108 runs. The extra pauses came 0.3 to 0.9 s after the `break` began.
+One profile of each commit had lull's daemons at 3.4 to 3.5 s of CPU time in 1.2 s, mostly for sending, storing and loading builds. For about half a second, that leaves under one core idle.
+
+The newer commit does look worse, but these runs vary too much to prove it. The guess that [more grants in a slowed fleet](bugs/slowed-fleet-passes-tolerance.md) are the cause was not borne out. Nothing was changed.
