@@ -275,7 +275,7 @@ func (a *adapter) reportHit(ctx context.Context, hit api.Hit) {
 	if !a.session.Tells(hit) {
 		return
 	}
-	if traces := a.traces[hit.Breakpoint]; traces != nil && hit.Kind == api.HitLog && traces.Repeats(hit) {
+	if traces := a.traces[hit.Breakpoint]; traces != nil && hit.Kind == api.HitLog && a.session.Repeats(traces, hit) {
 		return
 	}
 	if hit.Kind == api.HitSnapshot && hit.Kept {

@@ -193,7 +193,7 @@ func (s *session) resume(ctx context.Context) (state, error) {
 				s.Log.Hit(hit)
 			}
 		case hit.Kind == api.HitLog:
-			if !b.lastTraces.Repeats(hit) {
+			if !s.fleet.Repeats(b.lastTraces, hit) {
 				return s.traced(b, hit), nil
 			}
 		case hit.Kind == api.HitSnapshot && !hit.LetGo:
