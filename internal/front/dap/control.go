@@ -59,6 +59,7 @@ func (a *adapter) followFleet(ctx context.Context) {
 	}
 	switch {
 	case !a.session.Holds(state):
+		a.heldStop = 0
 		if a.stop != nil && !a.inSnapshot() {
 			if hit := a.stop.state.Hit; hit != nil && hit.ID == state.Yielded {
 				a.waiting = slices.Insert(a.waiting, 0, hit.ID)
@@ -75,7 +76,7 @@ func (a *adapter) followFleet(ctx context.Context) {
 		}
 		a.openWaiting(ctx)
 	case a.stop == nil || a.stop.state.Stop != state.Stop:
-		a.stop = newStop(state)
+		a.stop, a.heldStop = newStop(state), state.Stop
 		a.session.Shows(state.Hit)
 		if a.stop.failure = a.failureAt(ctx, state.Hit); a.stop.failure != nil {
 			a.sayf("%s: %s: %s", state.Hit.Process, a.stop.failure.kind, a.stop.failure.message)

@@ -55,6 +55,7 @@ type adapter struct {
 	traces      map[int]client.Traces         // by the fleet's number of each logpoint, cleared ones too
 	fitting     memo.Map[ownCopy, api.Source] // see builtSource
 	stop        *stop                         // nil while the editor takes the fleet to be running
+	heldStop    uint64                        // the last that the editor was shown, while its user holds the fleet. A snapshot may be open in its place.
 	waiting     []string                      // snapshots that it has yet to show
 	foreignStop uint64                        // the last stop for someone else that was mentioned
 	stepping    *stepping

@@ -60,10 +60,10 @@ func (a *adapter) runConsoleCommand(ctx context.Context, command string) (any, e
 
 // keepStop lets the fleet go on, and shows the snapshot of its stop in the stop's place. It returns what to tell the user.
 func (a *adapter) keepStop(ctx context.Context) (string, error) {
-	if a.stop == nil || a.inSnapshot() {
+	if a.stop == nil || a.heldStop == 0 {
 		return "", errors.New("you do not hold the fleet, so there is no stop to keep")
 	}
-	state, err := api.Continue.Call(ctx, a.session.Client, api.ContinueRequest{Stop: a.stop.state.Stop, Keep: true})
+	state, err := api.Continue.Call(ctx, a.session.Client, api.ContinueRequest{Stop: a.heldStop, Keep: true})
 	if err != nil {
 		return "", err
 	}

@@ -32,7 +32,10 @@ func (a *adapter) openSnapshot(ctx context.Context, hit string) {
 		a.sayf("Hit %s cannot be opened: %v", hit, err)
 		return
 	}
-	a.sayf("Reading hit %s, with %d recorded steps, while the fleet runs. %s", hit, len(list.Steps)-1, list.Steps[0].Note)
+	a.sayf("Reading hit %s, with %d recorded steps. %s", hit, len(list.Steps)-1, list.Steps[0].Note)
+	if a.heldStop != 0 {
+		a.sayf("The fleet is still paused for you. Continue past this hit to return to your stop.")
+	}
 	a.showStep(ctx, list.Steps, max(0, slices.IndexFunc(list.Steps, func(step api.Hit) bool { return step.ID == hit })))
 }
 
