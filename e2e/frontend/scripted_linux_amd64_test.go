@@ -29,6 +29,7 @@ type scripted struct {
 	losesClear        atomic.Bool // the next one
 	hits              atomic.Pointer[api.HitList]
 	listed            notify.Signal
+	state             atomic.Pointer[api.FleetState] // for Watch
 }
 
 func serve[Request, Reply any](c *scripted, method rpc.Method[Request, Reply], handle func(context.Context, Request) (Reply, error)) {
@@ -45,13 +46,14 @@ func startScripted(t *testing.T) *scripted {
 	c.list(api.HitList{})
 	web.Register(c.mux)
 	running := api.FleetState{Version: 1, State: api.Running}
+	c.state.Store(&running)
 	always(c, api.WhoAmI, api.User{Name: "ada", Role: api.RoleDebug})
 	always(c, api.GetStatus, api.Status{FleetState: running})
 	serve(c, api.Watch, func(ctx context.Context, request api.WatchRequest) (api.FleetState, error) {
-		if request.After == running.Version {
+		if request.After == c.state.Load().Version {
 			notify.Sleep(ctx, api.WatchPeriod)
 		}
-		return running, nil
+		return *c.state.Load(), nil
 	})
 	serve(c, api.GetHits, c.getHits)
 	c.answerForBreakpoints()

@@ -27,6 +27,7 @@ type follower struct {
 	seen     map[string]bool // a coordinator that was restored lists hits again
 	unlisted []api.Hit       // which did not fit the last answer
 	isQueued bool            // a stop that was listed waits behind another user's
+	stops    []api.Hit       // which were listed, and may yet have their turn
 }
 
 // followerOf fails for a breakpoint that is not the agent's, which an administrator's ticket would otherwise let it clear.
@@ -76,6 +77,11 @@ func (a *agent) waitForHit(u use, in waitInput) error {
 	if f.isQueued {
 		return a.awaitTurn(ctx, u, f, func(state api.FleetState) bool { return a.isAtOwnHit(u, state) || state.Queued == 0 && !state.Stopping })
 	}
+	if len(f.stops) > 0 {
+		if state, err := u.session.State(u.ctx); err == nil { // or else the next call asks again
+			a.tellLetGo(u, f, state)
+		}
+	}
 	request := func(wait bool) api.HitsRequest {
 		return api.HitsRequest{After: f.cursor, Breakpoint: in.Breakpoint, Undecided: true, Wait: wait}
 	}
@@ -102,9 +108,11 @@ func (a *agent) waitForHit(u use, in waitInput) error {
 	if u.out.Hits(hits); len(f.unlisted) > 0 {
 		u.out.Linef("More hits wait. Call wait_for_hit again for them.")
 	}
-	if !slices.ContainsFunc(hits, func(hit api.Hit) bool { return hit.Kind == api.HitStop && !hit.LetGo }) {
+	stops := slices.DeleteFunc(slices.Clone(hits), func(hit api.Hit) bool { return hit.Kind != api.HitStop || hit.LetGo })
+	if len(stops) == 0 {
 		return nil
 	}
+	f.stops = append(f.stops, stops...)
 	// A stop is listed before every host has stopped, and so before it can be stepped.
 	stopping, cancel := context.WithTimeout(u.ctx, longestStopping)
 	defer cancel()
@@ -126,7 +134,24 @@ func (a *agent) awaitTurn(ctx context.Context, u use, f *follower, isWanted func
 	if a.writeState(u, state); f.isQueued {
 		u.out.Linef("Your stop waits for its turn. Call wait_for_hit again.")
 	}
+	a.tellLetGo(u, f, state)
 	return nil
+}
+
+// tellLetGo names the listed stops that are over, and that the agent was never shown. The state must be newer than their listing.
+func (a *agent) tellLetGo(u use, f *follower, state api.FleetState) {
+	if state.Queued > 0 || state.Stopping {
+		return
+	}
+	a.showing.Lock()
+	defer a.showing.Unlock()
+	f.stops = slices.DeleteFunc(f.stops, func(stop api.Hit) bool {
+		isOver := state.Hit == nil || state.Hit.ID != stop.ID
+		if isOver && u.session.Tells(stop) {
+			u.out.Linef("Your stop %s was let go before it could be shown here, so it cannot be stepped.", stop.ID)
+		}
+		return isOver
+	})
 }
 
 // countFitting returns how many of the first hits fit an answer, beside its notes. One always does.

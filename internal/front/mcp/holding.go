@@ -77,6 +77,9 @@ func (a *agent) writeState(u use, state api.FleetState) {
 	a.hasFailedStep.Store(false)
 	if u.out.State(state); a.isAtOwnHit(u, state) {
 		u.out.Linef("Read this stop as hit %s.", state.Hit.ID)
+		a.showing.Lock()
+		defer a.showing.Unlock()
+		u.session.Shows(state.Hit)
 	}
 }
 

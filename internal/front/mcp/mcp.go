@@ -43,6 +43,8 @@ type agent struct {
 	// hasFailedStep is whether a step has failed since. One that was cancelled leaves a pause that the agent has not seen.
 	hasFailedStep atomic.Bool
 
+	showing sync.Mutex // guards the session's Shows and Tells
+
 	mu      sync.Mutex
 	session *client.Session // nil until a tool needs it, so that the fleet may start after the agent does
 }
