@@ -23,6 +23,8 @@ type FleetState struct {
 	Hit    *Hit   `json:"hit"`
 	Queued int    `json:"queued"` // further hits waiting in this pause
 	Holds  []Hold `json:"holds,omitempty"`
+	// SteppedFrom, if Hit is the end of a step, is the id of the stop at which the first of those steps began.
+	SteppedFrom string `json:"stepped_from,omitempty"`
 	// Stopping says that the fleet is still running, but hits wait for it to stop.
 	Stopping bool `json:"stopping,omitempty"`
 	// Notice says why the last pause or step ended, if nobody asked for that.

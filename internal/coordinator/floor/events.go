@@ -40,6 +40,8 @@ type Hit struct {
 	IsStranded bool
 	// RanAlone says that it is the end of a step, and that no other process has run or changed since the hit before.
 	RanAlone bool
+	// steppedFrom is as in api.FleetState.
+	steppedFrom string
 
 	moves uint64 // the machine's, when it came
 }

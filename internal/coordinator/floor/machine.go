@@ -80,7 +80,7 @@ func (m *Machine) State() api.FleetState {
 	}
 	state.State, state.Queued = api.Paused, len(m.queue)
 	if m.current != nil {
-		state.Hit = new(m.current.Hit)
+		state.Hit, state.SteppedFrom = new(m.current.Hit), m.current.steppedFrom
 	}
 	for _, h := range m.holds {
 		state.Holds = append(state.Holds, api.Hold{Owner: h.User, Reason: h.reason(), Expires: h.expires()})

@@ -1,6 +1,7 @@
 package floor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -194,6 +195,7 @@ func (m *Machine) arrive(e Arrive) {
 		return
 	}
 	hit.Breakpoint, hit.Owner, hit.Holder = s.from.Breakpoint, s.from.Owner, s.from.Holder
+	hit.steppedFrom = cmp.Or(s.from.steppedFrom, s.from.ID)
 	hit.RanAlone = s.runsAlone() && s.from.moves+1 == m.moves
 	hit.moves, m.rulings[hit.ID] = m.moves, m.pause
 	if j := m.recordOf(s.id); j != nil {

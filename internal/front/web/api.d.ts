@@ -10,7 +10,7 @@ interface Hit {
 }
 interface FleetState {
   version: number; state: "running" | "paused"; stop: number;
-  hit: Hit | null; queued: number; sets?: number; holds?: Hold[]; notice?: string;
+  hit: Hit | null; stepped_from?: string; queued: number; sets?: number; holds?: Hold[]; notice?: string;
 }
 interface Clock { rate: number; lag_seconds: number; brake?: string; stops_off?: string; learning?: boolean; catching_up?: boolean; repaying?: boolean; lag_warning?: string }
 interface Host { name: string; address: string; silent?: boolean }

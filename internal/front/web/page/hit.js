@@ -46,11 +46,12 @@ export function stopView(id) {
   if (id && id !== addressed && id !== current?.id) {
     return draw(id, id, false);
   }
-  followed = current ?? followed;
+  if (current) {
+    [followed, addressed] = [current, session.state?.stepped_from ?? current.id]; // the end of a step is not stored
+  }
   if (!followed) {
     return el("div", { id: "hit" }, note("The fleet is not stopped at a hit. This view will show the next stop, and follow its steps."));
   }
-  addressed = followed.kind === "step" ? id : followed.id; // the end of a step is not stored
   if (id !== addressed) {
     history.replaceState(null, "", link("stop", addressed, address().query));
   }
