@@ -46,7 +46,7 @@ func newStop(state api.FleetState) *stop {
 // followFleet tells the editor if the fleet has stopped for its user, or resumed.
 func (a *adapter) followFleet(ctx context.Context) {
 	state, err := a.session.State(ctx)
-	for err == nil && a.session.Holds(state) && state.Hit != nil && a.isRuledOut(ctx, *state.Hit) {
+	for err == nil && a.session.Holds(state) && state.Hit != nil && state.Stop != a.heldStop && a.isRuledOut(ctx, *state.Hit) {
 		if _, err := api.Continue.Call(ctx, a.session.Client, api.ContinueRequest{Stop: state.Stop}); err != nil {
 			break // so it is shown
 		}
