@@ -226,10 +226,14 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated
 	c.admin.Roster = c.roster
 }
 
-// unheard names the hosts that counts wait for: all of a lone coordinator's after its start, and any whose agent has yet to be upgraded.
-func (c *coordinator) unheard() []string {
+// unheard is counts.Fleet's Unheard.
+func (c *coordinator) unheard(holds bool) []string {
 	orders := c.orders.Get()
-	return append(c.hosts.NotUpgraded(orders.Roster), c.recoveries.Awaited(orders, c.hosts)...)
+	awaited := c.recoveries.Awaited(orders, c.hosts)
+	if holds {
+		return awaited
+	}
+	return append(c.hosts.NotUpgraded(orders.Roster), awaited...)
 }
 
 func (c *coordinator) keepHouse(ctx context.Context, chores func(context.Context)) {

@@ -17,13 +17,16 @@ func TestALeaderOfSeveralHasCountsWaitOnlyForAgentsThatAreNotUpgraded(t *testing
 	c.orders.Change(func(o *hostapi.Orders) {
 		o.Roster = o.Roster.With(1, hostapi.Member{Name: "old"}).With(2, hostapi.Member{Name: "away", Protocol: hostapi.Protocol})
 	})
-	if got := c.unheard(); !slices.Equal(got, []string{"old"}) {
+	if got := c.unheard(false); !slices.Equal(got, []string{"old"}) {
 		t.Errorf("counts wait for %q", got)
+	}
+	if got := c.unheard(true); len(got) > 0 {
+		t.Errorf("a count that holds its threads waits for %q", got)
 	}
 	link := hosts.NewLink(t.Context(), hostapi.JoinRequest{}, netip.AddrPort{})
 	link.ID = 1
 	c.hosts.Add(link, hostapi.Inventory{})
-	if got := c.unheard(); len(got) > 0 {
+	if got := c.unheard(false); len(got) > 0 {
 		t.Errorf("once that has joined, counts wait for %q", got)
 	}
 }

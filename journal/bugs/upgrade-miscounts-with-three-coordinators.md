@@ -8,7 +8,9 @@
   Any other host that has yet to call the leader is taken for an absent host of every group. Hits name it, and no other host gets the whole count.
   A hit on a host that the count has gone on without says so too, since it got a later number than it should.
 - **Cost:** The roster has a new field. A host that is gone at an upgrade holds up the counts that stand until it is dropped or forgotten, and `lull breakpoints` names it.
-  While a host has not called the leader, hits name it even if it has no member of their group, and `%` on a group's only host costs what it does on several. Not measured.
+  While a host has not called the leader, hits name it even if it has no member of their group, and `%` on a group's only host costs what it does on several. Both hold only for breakpoints from before that leader.
+  On a hot line that is dear: in a run of 200,000 passes with `% 1000`, every hit was unread and 44,216 passes were undecided. Setting the breakpoint again, or `lull forget`, ends that.
+- **Two mistakes in the first fix,** found by a model tester of it. That cost also fell on new breakpoints, which the absent host never had. And a standing snapshot waited for old agents, so its thread gave up and nothing was read. Counts that hold their threads no longer wait for those.
 - **Left:** Outside an upgrade the count [still goes ahead](agent-restart-picks-wrong-pass.md) of a host that is away. Waiting for it would let one lost machine stop every count after an election.
   Which hosts were left out is not stored, so after a further change of leader their late hits have no note.
 - **Test:** `TestALeaderOfSeveralHasCountsWaitOnlyForAgentsThatAreNotUpgraded`, `TestANewLeadersHitNamesOnlyTheHostThatHasNotCalledIt`, `TestAHitSaysThatItsHostWasLeftOutOfTheCount`.

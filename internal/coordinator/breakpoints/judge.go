@@ -18,9 +18,9 @@ import (
 )
 
 // OpenCounts takes up the counts on a disk.
-func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *hosts.Table, isAlone func() bool, unheard func() []string) *counts.Counts {
+func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *hosts.Table, isAlone func() bool, unheard func(holds bool) []string) *counts.Counts {
 	// A new leader knows nothing of a host's members until that host calls, so each earlier host may have some.
-	earlier := orders.Get().Roster
+	earlier, lastEarlierBreakpoint := orders.Get().Roster, orders.Get().Intents.LastID
 	uncalled := func() (names []string) {
 		roster := orders.Get().Roster
 		for id, host := range earlier.ByID {
@@ -33,7 +33,9 @@ func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *h
 	mayPass := func(breakpoint int) []string {
 		intent, hosts := orders.Get().Intents.ByID[breakpoint], map[string]bool{}
 		for _, name := range uncalled() { // first, since one may call meanwhile
-			hosts[name] = true
+			if breakpoint <= lastEarlierBreakpoint { // it was never sent a later one
+				hosts[name] = true
+			}
 		}
 		for _, member := range table.Residents(func(p api.Process) bool { return intent.Covers(p.Group) }) {
 			hosts[member.Link.Name] = true

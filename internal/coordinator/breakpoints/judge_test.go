@@ -37,7 +37,7 @@ func TestANewLeadersHitNamesOnlyTheHostThatHasNotCalledIt(t *testing.T) {
 		}
 		var logpoint hostapi.Intent
 		logpoint.Group, logpoint.Log = "app", "{n}"
-		orders.Change(func(o *hostapi.Orders) { o.Intents = o.Intents.With(1, logpoint) })
+		orders.Change(func(o *hostapi.Orders) { o.Intents = o.Intents.With(1, logpoint).With(2, logpoint) })
 		enrol(1, "caller", true)
 		enrol(2, "idle", true)
 		enrol(3, "away", false)
@@ -52,11 +52,17 @@ func TestANewLeadersHitNamesOnlyTheHostThatHasNotCalledIt(t *testing.T) {
 		}
 
 		// The only host of a group numbers the hits of "%" by itself, and so names nobody.
-		orders.Change(func(o *hostapi.Orders) { o.Intents = o.Intents.With(2, logpoint) })
 		counts.Begin(2)
 		request = hostapi.CountRequest{Breakpoint: 2, HitCondition: "% 1000", Serial: 1, WantsShare: true, Report: hitcount.Report{Epoch: 20}}
 		if spans := must.Get(counts.Report(t.Context(), "caller", request, time.Now())).Spans; len(spans) != 1 || spans[0].Last >= 1000 {
 			t.Errorf("its share is %+v", spans)
+		}
+
+		orders.Change(func(o *hostapi.Orders) { o.Intents = o.Intents.With(3, logpoint) })
+		counts.Begin(3)
+		request.Breakpoint, request.Report.Epoch = 3, 30
+		if spans := must.Get(counts.Report(t.Context(), "caller", request, time.Now())).Spans; len(spans) != 1 || spans[0].Last < 1000 {
+			t.Errorf("its share of a count that the absent host never had is %+v", spans)
 		}
 	})
 }

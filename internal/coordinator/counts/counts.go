@@ -46,8 +46,8 @@ type Fleet struct {
 	// IsAlone says that no other coordinator can take over, so a count goes on though the disk refuses it.
 	IsAlone func() bool
 	// Unheard, if set, names the hosts that have yet to call a lone coordinator since its start. Only they may know of hits that its disk refused.
-	// It also names those whose agents have yet to be upgraded.
-	Unheard func() []string
+	// It also names those whose agents have yet to be upgraded, unless the count holds its threads, which cannot wait that long.
+	Unheard func(holds bool) []string
 }
 
 // Counts is safe for concurrent use.
@@ -147,7 +147,12 @@ func (c *Counts) get(breakpoint int) (*count, error) {
 		return n.(*count), nil
 	}
 	n := newCount(breakpoint)
-	n.turns.afterOutage, n.turns.away = true, c.fleet.Unheard
+	if n.turns.afterOutage = true; c.fleet.Unheard != nil {
+		n.turns.away = func() []string {
+			intent, _ := c.fleet.Intent(breakpoint)
+			return c.fleet.Unheard(holdsThreads(intent))
+		}
+	}
 	if err := c.db.View(n.load); err != nil {
 		return nil, err
 	}

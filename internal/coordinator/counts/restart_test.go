@@ -102,7 +102,7 @@ func TestAfterALoneRestartPassesWaitUntilEveryHostHasCalled(t *testing.T) {
 		f := newFleet(t, "== 1", 0)
 		f.start(f.db)
 		var hasCalled atomic.Bool
-		f.fleet.Unheard = func() []string {
+		f.fleet.Unheard = func(bool) []string {
 			if hasCalled.Load() {
 				return nil
 			}

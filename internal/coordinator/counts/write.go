@@ -74,7 +74,7 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 	w.roster, w.memories = c.fleet.Hosts(), c.fleet.Memories() // after the calls, so that it has their hosts
 	intent, stands := c.fleet.Intent(n.breakpoint)
 	w.mayLetGo, w.keeps = intent.Stops() || intent.Keeps(), intent.Keeps()
-	w.holds = w.mayLetGo || intent.Location == api.AtError && intent.Times > 0
+	w.holds = holdsThreads(intent)
 	if stands && slices.ContainsFunc(w.calls, func(c *call) bool { return c.WantsShare }) {
 		w.sharers = max(1, c.fleet.Sharers(n.breakpoint))
 	}
@@ -174,6 +174,10 @@ func (w *write) keepPromises() {
 			w.listed[id] = p
 		}
 	}
+}
+
+func holdsThreads(intent hostapi.Intent) bool {
+	return intent.Stops() || intent.Keeps() || intent.Location == api.AtError && intent.Times > 0
 }
 
 func (w *write) run() {
