@@ -113,6 +113,17 @@ func TestDelvesClientIsShownNoSnapshotThatItsChangeRulesOut(t *testing.T) {
 	}
 }
 
+// Snapshots of the old breakpoint are judged again, in memory that may have changed since their passes. Later ones must not be.
+func TestDelvesNewConditionGetsItsOwnSnapshotBreakpoint(t *testing.T) {
+	s := startShop(t)
+	d := s.invite("ann", "snapshot").connectDelve("pricing")
+	set := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
+	set.Cond = "quantity == 2"
+	rig.Check(t, d.AmendBreakpoint(set))
+	list := rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints
+	equal(t, "the fleet's breakpoints", fmt.Sprint(len(list), list[0].ID, " ", list[0].Condition), "1 2 quantity == 2")
+}
+
 func TestDelvesHitCountsGoByAllOfABreakpointsPasses(t *testing.T) {
 	for _, role := range []string{"debug", "snapshot"} {
 		t.Run(role, func(t *testing.T) {

@@ -249,7 +249,9 @@ func (s *session) change(ctx context.Context, b *breakpoint, view breakpointView
 func (s *session) changeInFleet(ctx context.Context, b *breakpoint, view breakpointView) (err error) {
 	view.File, view.Line, view.FunctionName, view.TotalHitCount = b.File, b.Line, b.FunctionName, b.TotalHitCount
 	old := b.fleetID()
-	if view.HitCond == b.HitCond && !view.HitCondPerG && view.message() == b.message() {
+	// Only a snapshot's breakpoint tells which condition its pass met.
+	needsNewID := s.Snapshot && !view.Tracepoint && view.Cond != b.Cond
+	if view.HitCond == b.HitCond && !view.HitCondPerG && view.message() == b.message() && !needsNewID {
 		_, mayHit := b.test().After(b.TotalHitCount)
 		_, err := api.Change.Call(ctx, s.rpc, api.ChangeRequest{ID: old, Condition: &view.Cond, Disabled: new(view.Disabled || !mayHit)})
 		if err == nil {
