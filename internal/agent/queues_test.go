@@ -237,3 +237,53 @@ func TestPassesThatHaveJustBeenReadAreLostWithTheirDisk(t *testing.T) {
 		})
 	}
 }
+
+// The second disk takes the first's passes from their ring, and is lost after they have left that.
+func TestALostPassThatAnEarlierDiskMayHaveSaysAtMost(t *testing.T) {
+	for name, queue := range map[string]string{"log": "", "uncounted": losses.Uncounted, "unread": losses.Unread} {
+		take := func(q *queues, began int64) (ids []string) {
+			q.began = began // the passes are of the time 0
+			q.wait(queue, 3, true, func(record *hostapi.HitRecord) {
+				if ids = append(ids, record.ID); queue == "" {
+					record.HitCondition, record.Waits = "", hitlog.Place{}
+				}
+			})
+			return ids
+		}
+		t.Run(name, func(t *testing.T) {
+			withQueues(t, func(q *queues) {
+				take(q, 0)
+				q.restart("second")
+				q.passes = 0
+				q.giveUpPlaces(take(q, 1))
+				q.outbox.Compared(nil, nil)
+				q.restart("second", "third")
+				q.outbox.Compared(nil, nil)
+				q.restart("first")
+				q.expectLost(3, api.AtMostOnLostDisk)
+			})
+			withQueues(t, func(q *queues) { // an agent's own passes are on no other disk
+				q.giveUpPlaces(take(q, 0))
+				q.restart("second")
+				q.outbox.Compared(nil, nil)
+				q.expectLost(3, api.WaitedOnLostDisk)
+			})
+		})
+	}
+}
+
+func TestALossIsExactOnceAnEarlierAgentsPassesAreSafe(t *testing.T) {
+	withQueues(t, func(q *queues) {
+		var ids []string
+		q.began = 1
+		q.wait("", 2, true, func(record *hostapi.HitRecord) {
+			ids, record.HitCondition, record.Waits = append(ids, record.ID), "", hitlog.Place{}
+		})
+		q.giveUpPlaces(ids)
+		_, last := q.outbox.WriteOf(ids[1])
+		q.outbox.Compared(nil, hitlog.Versions{last.Run: last.Number})
+		q.wait(losses.Uncounted, 3, false)
+		q.restart("second")
+		q.expectLost(3, api.WaitedOnLostDisk)
+	})
+}

@@ -250,6 +250,9 @@ func (a *hitService) free(places []*place, atLeast int) []*place {
 				break
 			}
 			departure.Incarnation, departure.Unsafe = p.Member.Incarnation, append(departure.Unsafe, p.Seq)
+			if p.Real < a.began {
+				departure.Inherited = append(departure.Inherited, int(p.Breakpoint))
+			}
 		}
 		if isUnsent {
 			departure.Unsent = append(departure.Unsent, losses.UnsentHit{Breakpoint: int(p.Breakpoint), Write: p.write})

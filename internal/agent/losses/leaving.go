@@ -1,6 +1,9 @@
 package losses
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // A Departure is some passes that give up their places in one ring.
 type Departure struct {
@@ -9,6 +12,8 @@ type Departure struct {
 	Unsafe []uint64
 	Unsent []UnsentHit
 	Queued []QueuedPass
+	// Inherited has the breakpoints of the unsafe ones that are older than this agent. An earlier one may have stored those on another disk.
+	Inherited []int
 }
 
 // A QueuedPass is one that InRing was told of.
@@ -25,6 +30,9 @@ func (l *Table) Depart(d Departure, settle func()) {
 	for _, pass := range d.Queued {
 		l.addInRing(pass.Queue, pass.Breakpoint, -1)
 	}
+	for _, breakpoint := range d.Inherited {
+		l.counts.Inherited[breakpoint] = true
+	}
 	inherited := l.counts.Departed[d.Incarnation]
 	if len(d.Unsafe) > 0 {
 		l.counts.Departed[d.Incarnation] = slices.Sorted(slices.Values(slices.Concat(inherited, d.Unsafe)))
@@ -38,6 +46,15 @@ func (l *Table) Depart(d Departure, settle func()) {
 		defer l.mu.Unlock()
 		l.counts.Departed[d.Incarnation] = inherited
 	}
+}
+
+// forgetInherited makes a breakpoint's losses exact again, once none of its passes can be charged. The caller has the lock.
+func (l *Table) forgetInherited() {
+	maps.DeleteFunc(l.counts.Inherited, func(breakpoint int, _ bool) bool {
+		return l.counts.Backlogs[Unread].Waiting[breakpoint] == 0 && l.counts.Backlogs[Uncounted].Waiting[breakpoint] == 0 &&
+			!slices.ContainsFunc(l.counts.Unsent, func(unsent unsentHits) bool { return unsent.Hits[breakpoint] > 0 }) &&
+			!slices.ContainsFunc(l.counts.Missing, func(m missingHits) bool { return m.Hits[breakpoint] > 0 })
+	})
 }
 
 // HasDeparted reports whether a pass that is still in its ring is in the sums already.

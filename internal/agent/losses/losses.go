@@ -64,6 +64,8 @@ type lossCounts struct {
 	Offered  map[int]bool        `json:"offered,omitempty"`  // see NoteOffer
 	Departed map[uint64][]uint64 `json:"departed,omitempty"` // by process, the places that Depart may not have freed
 
+	Inherited map[int]bool `json:"inherited,omitempty"` // see Departure
+
 	Runs    []*Run                            `json:"runs,omitempty"`
 	LastRun uint64                            `json:"last_run,omitempty"`
 	InRuns  map[uint64]map[int]unlistedCounts `json:"in_runs"` // how many of each process's unlisted faults are in runs
@@ -75,6 +77,7 @@ func Open(dir members.RunDir, orders hostapi.Orders, tell func(), fleetTime func
 	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
 	l.counts.Backlogs, l.counts.InRuns, l.openRuns = map[string]Backlog{}, map[uint64]map[int]unlistedCounts{}, map[runKey]*Run{}
 	l.counts.Offered, l.counts.Departed, l.inRingsNext = map[int]bool{}, map[uint64][]uint64{}, map[QueuedPass]int{}
+	l.counts.Inherited = map[int]bool{}
 	if err := members.ReadJSON(dir.LossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

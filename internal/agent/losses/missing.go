@@ -45,6 +45,9 @@ func (l *Table) chargeMissing(unsent unsentHits, kept uint64) {
 
 // chargeForNow is chargeLost for passes that may return.
 func (l *Table) chargeForNow(breakpoint, lost int, reason string) runCharge {
+	if l.counts.Inherited[breakpoint] { // another disk may list some, and nothing would take those back
+		reason = api.AtMostOnLostDisk
+	}
 	l.chargeLost(breakpoint, Source{}, lost, reason)
 	return runCharge{Passes: lost, Run: *l.openRuns[runKey{Source{}, breakpoint, reason}]}
 }

@@ -70,6 +70,7 @@ func (l *Table) SettleUnsent(here, there hitlog.Versions) {
 		l.chargeMissing(unsent, max(here[run], there[run]))
 		return true
 	})
+	l.forgetInherited()
 }
 
 func (l *Table) chargeLost(breakpoint int, from Source, lost int, reason string) {
