@@ -44,6 +44,37 @@ func TestDelvesHitCountGoesOnAfterAStepOntoItsHit(t *testing.T) {
 	}
 }
 
+func TestDelvesHitCountHasThePassesThatWereSteppedAfterItsHit(t *testing.T) {
+	for name, first := range map[string]string{"unchanged": "% 3", "with a new count": "== 3"} {
+		t.Run(name, func(t *testing.T) {
+			s := startShop(t)
+			d := s.connectDelve("pricing")
+			set := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: lineOf("squares[i] = i * i")}))
+			stopAt := func(pass int) {
+				at := d.continueAmid(func() {})
+				rig.Check(t, at.Err)
+				equal(t, "the stop", fmt.Sprint(d.value("i+1"), " ", at.CurrentThread.Breakpoint.TotalHitCount), fmt.Sprint(pass, pass))
+			}
+			s.order(1)
+			stopAt(1)
+			set.HitCond = first
+			rig.Check(t, d.AmendBreakpoint(set))
+			stopAt(3)
+			for line := 0; line != set.Line; {
+				line = rig.Must(d.Next()).CurrentThread.Line
+			}
+			rig.Until(t, "the fleet has counted passes 2 to 4", func() bool {
+				return rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints[0].Passes == 3
+			})
+			if set.HitCond = "% 3"; set.HitCond != first {
+				rig.Check(t, d.AmendBreakpoint(set))
+			}
+			stopAt(6)
+			stopAt(9)
+		})
+	}
+}
+
 func TestDelvesClientCountsASnapshotThatCameBeforeContinue(t *testing.T) {
 	for name, count := range map[string]string{"unchanged": "", "with a new count": "<= 2"} {
 		t.Run(name, func(t *testing.T) {

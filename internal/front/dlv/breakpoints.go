@@ -24,7 +24,7 @@ type breakpoint struct {
 	isEnding        bool               // it has had its one hit, though the fleet may still list it
 	isForOneHit     bool               // the present one takes a snapshot, or counts only up to the next hit
 	hasHeardHit     bool               // a hit of the present one that was not let go has come through Hits
-	wasSteppedPast  bool               // a step may have used up the present one's hit
+	wasSteppedPast  bool               // a step may have made passes of the present one, or used up its hit
 	earlierPasses   uint64             // before the present one
 	falsePasses     int                // of the present one, which the fleet has counted though a later condition ruled them out
 	hasNewCondition bool               // the fleet has not run since that was set, so its stops were tested with the old one
@@ -218,6 +218,11 @@ func (s *session) rearm(ctx context.Context) error {
 			b.Disabled = true
 			return fmt.Errorf("breakpoint %d is now disabled, since the fleet has lost it and its count of passes, as when `lull dlv` is out of touch for 8 s; "+
 				"set it anew, or enable it to count on from %d", b.ID, b.TotalHitCount)
+		}
+		if b.isEnding && b.wasSteppedPast {
+			if b.TotalHitCount, err = s.passesOf(ctx, b, b.Cond); err != nil {
+				return err
+			}
 		}
 		old := b.fleetID()
 		err := s.arm(ctx, b, b.breakpointView)

@@ -35,7 +35,7 @@ func (b *breakpoint) countHit(hit api.Hit) {
 
 // passesOf returns all of a breakpoint's passes so far, shown or not, but for those that its next condition is known to rule out.
 func (s *session) passesOf(ctx context.Context, b *breakpoint, condition string) (uint64, error) {
-	if b.isEnding {
+	if b.isEnding && s.Snapshot { // any other goes on counting after its hit
 		return b.TotalHitCount, nil
 	}
 	if b.HitCond != "" {
