@@ -88,10 +88,7 @@ func TestDelvesClientIsShownNoSnapshotThatItsChangeRulesOut(t *testing.T) {
 			s := startShop(t)
 			d := s.invite("ann", "snapshot").connectDelve("pricing")
 			set := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
-			rig.Until(t, "the breakpoint has taken its snapshot", func() bool {
-				s.order(1)()
-				return len(rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints) == 0
-			})
+			s.orderUntilSnapshot(1)
 			change(set)
 			rig.Check(t, d.AmendBreakpoint(set))
 			if set.Disabled {
@@ -111,6 +108,28 @@ func TestDelvesClientIsShownNoSnapshotThatItsChangeRulesOut(t *testing.T) {
 			equal(t, "the quantity", d.value("quantity"), "2")
 		})
 	}
+}
+
+func TestDelvesNewCountGoesByEachEarlySnapshotsOwnNumber(t *testing.T) {
+	s := startShop(t)
+	d := s.invite("ann", "snapshot").connectDelve("pricing")
+	set := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
+	s.orderUntilSnapshot(1)
+	set.Cond = "quantity > 0"
+	rig.Check(t, d.AmendBreakpoint(set))
+	s.orderUntilSnapshot(2)
+	set.HitCond = "== 2"
+	rig.Check(t, d.AmendBreakpoint(set))
+	d.continueOnce()
+	equal(t, "the quantity", d.value("quantity"), "2")
+}
+
+// orderUntilSnapshot returns once the only breakpoint has ended with its snapshot.
+func (s shop) orderUntilSnapshot(quantity int) {
+	rig.Until(s.T, "the breakpoint has taken its snapshot", func() bool {
+		s.order(quantity)()
+		return len(rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints) == 0
+	})
 }
 
 // Snapshots of the old breakpoint are judged again, in memory that may have changed since their passes. Later ones must not be.

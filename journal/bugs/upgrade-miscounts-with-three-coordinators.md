@@ -12,5 +12,6 @@
   On a hot line that is dear: in a run of 200,000 passes with `% 1000`, every hit was unread and 44,216 passes were undecided. Setting the breakpoint again, or `lull forget`, ends that.
 - **Two mistakes in the first fix,** found by a model tester of it. That cost also fell on new breakpoints, which the absent host never had. And a standing snapshot waited for old agents, so its thread gave up and nothing was read. Counts that hold their threads no longer wait for those.
 - **Left:** Outside an upgrade the count [still goes ahead](agent-restart-picks-wrong-pass.md) of a host that is away. Waiting for it would let one lost machine stop every count after an election.
+  It also goes ahead, and names the host, in a second upgrade after going back to the fifth release (2 of 2 runs). That release probably leaves the roster's field as it is. No fix was tried.
   Which hosts were left out is not stored, so after a further change of leader their late hits have no note.
 - **Test:** `TestALeaderOfSeveralHasCountsWaitOnlyForAgentsThatAreNotUpgraded`, `TestANewLeadersHitNamesOnlyTheHostThatHasNotCalledIt`, `TestAHitSaysThatItsHostWasLeftOutOfTheCount`.

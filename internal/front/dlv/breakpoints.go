@@ -26,6 +26,7 @@ type breakpoint struct {
 	hasHeardHit     bool               // a hit of the present one that was not let go has come through Hits
 	wasSteppedPast  bool               // a step may have made passes of the present one, or used up its hit
 	earlierPasses   uint64             // before the present one
+	lastPasses      map[int]uint64     // by each replaced one: the number of its last pass
 	falsePasses     int                // of the present one, which the fleet has counted though a later condition ruled them out
 	hasNewCondition bool               // the fleet has not run since that was set, so its stops were tested with the old one
 	// These are the last of fleetIDs to have had an older condition, and an older hit count.
@@ -135,7 +136,7 @@ func (s *session) createBreakpoint(ctx context.Context, in struct {
 		return nil, fmt.Errorf("a breakpoint is named %s already", view.Name)
 	}
 	view.ID, view.TotalHitCount = s.lastID+1, 0
-	b := &breakpoint{place: s.placeOf(location), lastTraces: client.Traces{}}
+	b := &breakpoint{place: s.placeOf(location), lastPasses: map[int]uint64{}, lastTraces: client.Traces{}}
 	err := s.arm(ctx, b, view)
 	if err != nil {
 		return nil, err
@@ -190,6 +191,9 @@ func (s *session) arm(ctx context.Context, b *breakpoint, view breakpointView) e
 	}
 	s.learnPath(set)
 	view.File, view.Line, view.FunctionName = cmp.Or(view.File, s.localPath(set.File)), cmp.Or(view.Line, set.Line), set.Function
+	if len(b.fleetIDs) > 0 {
+		b.lastPasses[b.fleetID()] = view.TotalHitCount
+	}
 	b.breakpointView, b.fleetIDs, b.isEnding = view, append(b.fleetIDs, set.ID), false
 	b.earlierPasses, b.isForOneHit = view.TotalHitCount, isForOneHit || spec.Snapshot
 	b.hasHeardHit, b.wasSteppedPast, b.falsePasses = false, false, 0

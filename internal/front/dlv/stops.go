@@ -110,7 +110,7 @@ func (s *session) isWanted(ctx context.Context, hit api.Hit) bool {
 		return !slices.Contains(s.cleared, hit.Breakpoint)
 	case b.Disabled, b.Tracepoint:
 		return false
-	case hit.Breakpoint <= b.lastWithOldCount && !b.test().Met(b.earlierPasses):
+	case hit.Breakpoint <= b.lastWithOldCount && !b.test().Met(b.lastPasses[hit.Breakpoint]):
 		return false
 	case b.Cond == "", hit.Kind == api.HitStop && !b.hasNewCondition, hit.Kind == api.HitSnapshot && hit.Breakpoint > b.lastWithOldCondition:
 		return true
