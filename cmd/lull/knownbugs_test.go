@@ -30,12 +30,12 @@ func markedBugs(t *testing.T) (bugs []string) {
 
 // A fix removes its bug's expected failure. This finds the lists that still have the bug.
 func TestKnownIssuesAreTheBugsThatTestsExpect(t *testing.T) {
-	texts := pages("README.md", "journal/README.md")
+	texts := pages("docs/known-issues.md", "journal/README.md")
 	_, open, _ := strings.Cut(texts["journal/README.md"], "\n### Open\n")
 	open, _, _ = strings.Cut(open, "\n#")
-	rows := strings.Join(matches(`(?m)^(\|.*)`, texts["README.md"]), "\n")
+	rows := strings.Join(matches(`(?m)^(\|.*)`, texts["docs/known-issues.md"]), "\n")
 	marked := markedBugs(t)
-	for place, text := range map[string]string{"README.md": rows, "the open bugs in journal/README.md": open} {
+	for place, text := range map[string]string{"docs/known-issues.md": rows, "the open bugs in journal/README.md": open} {
 		listed := matches(`bugs/([\w-]+)\.md`, text)
 		for _, bug := range listed {
 			if !slices.Contains(marked, bug) && !slices.Contains(untestedBugs, bug) {

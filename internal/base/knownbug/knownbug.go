@@ -1,4 +1,4 @@
-// Package knownbug marks a test as an expected failure. Such a test runs, and shows a bug that README.md describes.
+// Package knownbug marks a test as an expected failure. Such a test runs, and shows a bug that docs/known-issues.md lists.
 package knownbug
 
 import (

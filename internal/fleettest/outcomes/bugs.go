@@ -26,7 +26,7 @@ func fixedBugs(report string, repeat func(test string) error) (problems []string
 	}
 	for _, bug := range slices.Sorted(maps.Keys(absent)) {
 		problems = append(problems, fmt.Sprintf("FIXED BUT LISTED AS OPEN: %s did not show in %d runs of %s.\n"+
-			"Make that an ordinary test, and remove the bug from README.md and from the open ones in journal/README.md.\n"+
+			"Make that an ordinary test, and remove the bug from docs/known-issues.md and from the open ones in journal/README.md.\n"+
 			"If the bug only shows rarely, use knownbug.ExpectSometimes.", bug, repeats+1, absent[bug]))
 	}
 	return problems, err
