@@ -21,7 +21,7 @@ func (a *hitService) countFaults(m *members.Member, exited bool) (conditional bo
 		}
 		if conditional = true; due {
 			m.Ring.FaultsSeen = now
-			a.losses.Faulted(m.Incarnation, id, m.Traps.FaultsOf(uint32(id), a.orders.Edition(id, intent.Condition)))
+			a.losses.Faulted(m.Incarnation, id, m.Traps.FaultsOf(uint32(id), a.orders.Edition(id, intent)))
 			a.losses.Unlisted(sourceOf(m), id, m.Traps.UnlistedFaults(uint32(id)))
 		}
 	}

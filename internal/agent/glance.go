@@ -54,7 +54,7 @@ type glance struct {
 // admitGlance returns nil if a pass is not to be glanced at, and why not if that was its only way to a snapshot. It must not wait.
 func (a *hitService) admitGlance(v *visit) (_ *glance, refusal string) {
 	switch isHeld := v.Outcome == trap.Held; {
-	case !v.intent.Snapshot || v.intent.Record > 0, isHeld && !a.steps.FleetRuns():
+	case !v.intent.Snapshot || v.intent.Idle || v.intent.Record > 0, isHeld && !a.steps.FleetRuns():
 		return nil, ""
 	case !a.uplink.Connected():
 		return nil, pause.ErrUnheard.Error()

@@ -102,7 +102,7 @@ func (a *hitService) dispatch(m *members.Member, taken *members.TakenHit, visits
 			m.Traps.ForgiveBacklog(hit.Breakpoint)
 		}
 	}
-	plan := m.PlanOf(id, intent.Condition)
+	plan := m.PlanOf(id, intent)
 	if v.needsCountTurn(plan) {
 		v.counting = a.countOrder.reserve(id, min(hit.Real, a.page.Real()))
 	}

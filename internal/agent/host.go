@@ -79,6 +79,9 @@ func (a *host) describe(p *parked.Thread, intent hostapi.Intent, plan *hostapi.P
 		Kind:  api.HitCapture,
 		Time:  time.Unix(0, fleet+a.page.Repaid()).UTC(),
 	}
+	if intent.Stops() || intent.Keeps() {
+		hit.Condition = intent.Condition
+	}
 	if plan != nil {
 		hit.File, hit.Line, hit.Function = plan.File, plan.Line, plan.Function
 	}

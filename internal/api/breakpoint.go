@@ -24,6 +24,12 @@ type BreakpointSpec struct {
 	// Times, if not zero, clears the breakpoint after so many hits in the whole fleet.
 	Times   int  `json:"times,omitempty"`
 	Capture bool `json:"capture,omitempty"`
+	// Numbered counts its passes even with no HitCondition, and gives every hit its Number. A change of HitCondition sets it.
+	Numbered bool `json:"numbered,omitempty"`
+	// Stays keeps a snapshot's breakpoint once it has had its Times. The coordinator then makes it Idle:
+	// it counts passes and takes nothing, until a ChangeRequest asks for Another.
+	Stays bool `json:"stays,omitempty"`
+	Idle  bool `json:"idle,omitempty"`
 	// CaptureSize is how many bytes to copy of what each process's frames reach. Zero means the default.
 	CaptureSize int `json:"capture_size,omitempty"`
 	// Snapshot copies the request's processes. Times is then 1 unless it is set.
@@ -61,7 +67,7 @@ type BreakpointSpec struct {
 
 // Stops reports whether a hit stops the fleet.
 func (s BreakpointSpec) Stops() bool {
-	return !s.Capture && s.Log == "" && (!s.Snapshot || s.Pause || s.Record > 0)
+	return !s.Capture && s.Log == "" && !s.Idle && (!s.Snapshot || s.Pause || s.Record > 0)
 }
 
 // Keeps reports whether a hit is kept as a snapshot, so that its stop waits for nobody.
@@ -84,7 +90,7 @@ func (s BreakpointSpec) Selects() bool {
 }
 
 // Counts reports whether its passes are numbered across the fleet.
-func (s BreakpointSpec) Counts() bool { return s.HitCondition != "" || s.Times > 0 }
+func (s BreakpointSpec) Counts() bool { return s.HitCondition != "" || s.Times > 0 || s.Numbered }
 
 // A Breakpoint is a spec and what came of it.
 type Breakpoint struct {
@@ -175,6 +181,10 @@ type Hit struct {
 	Kind       HitKind   `json:"kind"`
 	Time       time.Time `json:"time"`              // fleet time
 	Message    string    `json:"message,omitempty"` // a logpoint's
+	// Number is its place in its breakpoint's count of passes, if that is known.
+	Number int `json:"number,omitempty"`
+	// Condition is the one that a stop or a snapshot has met. Its breakpoint may have another by now.
+	Condition string `json:"condition,omitempty"`
 	// Passes, if not zero, makes this undecided entry a run: it stands for so many passes, counted from Time to Until. It may yet grow.
 	Passes int       `json:"passes,omitempty"`
 	Until  time.Time `json:"until,omitzero"`

@@ -22,6 +22,8 @@ type Book struct {
 	UnknownOn []string `json:"unknown_on,omitempty"`
 	// WasBehind says that some counter has had answers which the Book does not know of.
 	WasBehind bool `json:"was_behind,omitempty"`
+	// Uncounted is how many passes have been taken off Total.
+	Uncounted uint64 `json:"uncounted,omitempty"`
 
 	// Test and Kept are set by the Book's owner. Kept is how many hits have taken a place under --times.
 	Test Test `json:"-"`
@@ -133,6 +135,14 @@ func (b *Book) Close(epoch uint64) {
 	b.recalling = b.recalling && b.shared() > 0
 }
 
+// Uncount takes passes off the count, until so many have been in all. The hosts must give back their shares.
+func (b *Book) Uncount(inAll uint64) {
+	if inAll > b.Uncounted {
+		taken := min(b.Total, inAll-b.Uncounted) // the others are in a share that has not been reported
+		b.Total, b.Uncounted = b.Total-taken, b.Uncounted+taken
+	}
+}
+
 // IsUnbounded reports whether a number of passes has no known limit.
 func IsUnbounded(passes uint64) bool { return passes >= forever/2 }
 
@@ -163,10 +173,13 @@ func (b *Book) run() run {
 	if b.IsFull() {
 		return run{false, forever}
 	}
-	if b.Test.times > 0 && b.Total >= b.Test.to { // a hit has given back its place
+	if b.Test.times > 0 && b.Total >= b.Test.to && !b.Test.Numbered { // a hit has given back its place
 		return run{true, forever}
 	}
 	met, end := b.Test.Met(b.Total+1), b.Test.runEnd(b.Total+1)
+	if met && b.Test.Numbered && b.shared() > 0 { // shares of an earlier test may have passes that are not in Total yet
+		return run{true, 0}
+	}
 	if end >= forever {
 		return run{met, forever}
 	}
@@ -174,7 +187,9 @@ func (b *Book) run() run {
 }
 
 // needsRecords reports whether a lost pass in a run would leave the breakpoint short of hits.
-func (b *Book) needsRecords(r run) bool { return r.met && (r.free < forever || b.Test.times > 0) }
+func (b *Book) needsRecords(r run) bool {
+	return r.met && (r.free < forever || b.Test.times > 0 || b.Test.Numbered)
+}
 
 // OrderMatters reports whether the order of the passes to come decides which are hits.
 func (b *Book) OrderMatters() bool {

@@ -107,9 +107,8 @@ const (
 
 // An Account is the agent's side of a Counter. It is safe for concurrent use.
 type Account struct {
-	test Test
-
 	mu      sync.Mutex
+	test    Test
 	counter *Counter
 }
 
@@ -160,6 +159,18 @@ func (a *Account) Report() Report {
 func (a *Account) GiveBack() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.giveBack()
+}
+
+// Retest changes the test. The share was of the old one, so it is given back.
+func (a *Account) Retest(test Test) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.giveBack()
+	a.test = test
+}
+
+func (a *Account) giveBack() {
 	c, s := a.counter, a.counter.span(0)
 	c.Version.Or(1) // first, so that a pass which the next line misses is not dropped
 	s.Last = min(s.Last, c.Passes.Load())

@@ -22,6 +22,8 @@ const forever = 1 << 62
 type Test struct {
 	from, to, period, except uint64
 	times                    int
+	// Numbered says that every hit needs its exact number, and that this must be met even if an earlier hit was let go.
+	Numbered bool
 }
 
 var syntax = lazy.Regexp(`^\s*(==|!=|<=|>=|<|>|%|=)?\s*([0-9]{1,18})\s*$`)
@@ -73,7 +75,7 @@ func (t Test) Met(n uint64) bool { return n != t.except && t.next(n) == n }
 
 // places is how many hits there can be under --times.
 func (t Test) places() int {
-	if t.to < forever { // such a test has no period and no exception
+	if t.to < forever && !t.Numbered { // such a test has no period and no exception
 		return int(min(uint64(t.times), t.to+1-t.from))
 	}
 	return t.times

@@ -57,6 +57,7 @@ func (f Filter) walk(tx *store.Tx, from uint64, backward bool) iter.Seq2[uint64,
 		if e.Verdict == Unmet || !hasTerms(&e.Hit, terms) || !f.matchesUnindexed(&e.Hit) {
 			return nil
 		}
+		e.Number = e.Pass
 		return &e.Hit
 	}
 	return func(yield func(uint64, *api.Hit) bool) {

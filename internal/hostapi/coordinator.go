@@ -12,7 +12,7 @@ import (
 )
 
 // Protocol changes whenever these calls or the clock's datagrams do.
-const Protocol = 8
+const Protocol = 9
 
 // MaxRequestBytes limits every request in either direction.
 const MaxRequestBytes = 64 << 20

@@ -23,6 +23,8 @@ type CountRequest struct {
 	Breakpoint   int    `json:"breakpoint"`
 	HitCondition string `json:"hit_condition"`
 	Times        int    `json:"times"`
+	// Revision is that of the intent whose test the host has. A share is good only for one Revision.
+	Revision int64 `json:"revision,omitempty"`
 	// Serial rises with each request of a counter, since one that was given up on may arrive late.
 	Serial     int64           `json:"serial"`
 	Report     hitcount.Report `json:"report"`

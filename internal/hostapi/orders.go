@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/horizon"
 	"lull.example/lull/internal/token"
 )
@@ -60,6 +61,15 @@ type Intent struct {
 	Spent bool `json:"spent,omitempty"`
 	// StaysDisabled says that its owner had disabled it before it was Spent.
 	StaysDisabled bool `json:"stays_disabled,omitempty"`
+	// Uncounted is how many hits have been taken off its count, because they failed a later condition.
+	Uncounted uint64 `json:"uncounted,omitempty"`
+}
+
+// HitTest returns the test of its count, which may differ in each Revision.
+func (i Intent) HitTest() hitcount.Test {
+	test, _ := hitcount.Parse(i.HitCondition, i.Times) // the coordinator has checked it
+	test.Numbered = i.Numbered
+	return test
 }
 
 // WithSpent puts a breakpoint aside, or brings it back as its owner left it.

@@ -42,7 +42,7 @@ func (a *Armer) Learn(fleet string, intents hostapi.Registry[hostapi.Intent]) {
 func (a *Armer) adoptOrders(orders hostapi.Orders, newRoster bool) {
 	for id, was := range a.config.Orders.Get().Intents.ByID {
 		now, stands := orders.Intents.ByID[id]
-		if stands && now.Condition != was.Condition {
+		if stands && (now.Condition != was.Condition || now.Log != was.Log) {
 			a.config.Losses.NewCondition(id)
 		}
 	}
@@ -94,13 +94,13 @@ func (a *Armer) Apply(ctx context.Context, request hostapi.ApplyRequest) (*hosta
 	return new(a.Inventory()), nil
 }
 
-// addedBy returns the breakpoints that are new in a patch.
+// addedBy returns the breakpoints that are new in a patch, or no longer idle.
 func addedBy(patch *hostapi.Patch[hostapi.Intent], before hostapi.Registry[hostapi.Intent]) (intents []hostapi.Intent) {
 	if patch == nil {
 		return nil
 	}
 	for id, intent := range patch.Changed.ByID {
-		if !before.Knows(id) {
+		if !before.Knows(id) || before.ByID[id].Idle && !intent.Idle {
 			intents = append(intents, intent)
 		}
 	}

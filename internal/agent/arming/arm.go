@@ -133,7 +133,7 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 	unguarded := sync.OnceValue(m.UnguardedNow)
 	for _, id := range slices.Sorted(maps.Keys(wanted)) { // so that only the newest are left out of a crowded line
 		intent := wanted[id]
-		s := members.Site{Goal: intent.Goal(), Edition: a.config.Orders.Edition(id, intent.Condition), Stops: intent.Stops()}
+		s := members.Site{Goal: intent.Goal(), Edition: a.config.Orders.Edition(id, intent), Stops: intent.Stops(), Counts: intent.Counts()}
 		switch plan := plans[s.Goal]; {
 		case m.Local == nil:
 			s.Problem, s.Lacks = m.Note, true
@@ -159,7 +159,7 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 const unguardedNote = " has a system call that lull cannot guard. If it blocks SIGTRAP, a breakpoint kills the process; add --force if it does not"
 
 func (a *Armer) isSettled(id int, intent hostapi.Intent, s members.Site) bool {
-	same := s.Goal == intent.Goal() && s.Stops == intent.Stops() && s.Edition == a.config.Orders.Edition(id, intent.Condition)
+	same := s.Goal == intent.Goal() && s.Stops == intent.Stops() && s.Counts == intent.Counts() && s.Edition == a.config.Orders.Edition(id, intent)
 	if a.suspensions.of(id, intent).suspended {
 		return same && !s.Unsettled && s.Plan == nil
 	}

@@ -40,7 +40,10 @@ type Spec struct {
 	Key          uint64 // tells it from another breakpoint with its id
 	HitCondition string
 	Times        int
+	Revision     int64
 }
+
+func (s Spec) test() (hitcount.Test, error) { return hitcount.Parse(s.HitCondition, s.Times) }
 
 // Orders are the host's breakpoints.
 type Orders interface {
@@ -89,11 +92,13 @@ type Table struct {
 
 // A count is one breakpoint's.
 type count struct {
-	Spec
+	Breakpoint int
+	Key        uint64
 	*trap.Counter
-	test    hitcount.Test
-	account *hitcount.Account
-	table   *Table
+	spec      atomic.Pointer[Spec] // as it is now
+	retesting sync.Mutex           // held while spec changes, and while an answer is applied
+	account   *hitcount.Account
+	table     *Table
 
 	wake       chan struct{}
 	cleared    atomic.Int64        // when, or 0 while the breakpoint stands
@@ -138,7 +143,7 @@ func (t *Table) get(spec Spec) (*count, error) {
 	if c := t.counts[spec.Breakpoint]; c != nil && c.Key == spec.Key {
 		return c, nil
 	}
-	test, err := hitcount.Parse(spec.HitCondition, spec.Times)
+	test, err := spec.test()
 	if err != nil {
 		return nil, err
 	}
@@ -147,8 +152,11 @@ func (t *Table) get(spec Spec) (*count, error) {
 		return nil, err
 	}
 	c := &count{
-		Spec: spec, Counter: counter, test: test, account: hitcount.Open(counter.Counter, test),
+		Breakpoint: spec.Breakpoint, Key: spec.Key, Counter: counter, account: hitcount.Open(counter.Counter, test),
 		table: t, wake: make(chan struct{}, 1), pasts: map[uint64]*hitcount.Past{}, offers: map[string]offer{},
+	}
+	if c.spec.Store(&spec); spec.Revision != 0 {
+		c.account.GiveBack() // the last agent's share may be of an earlier revision
 	}
 	c.loadUnstored()
 	t.counts[spec.Breakpoint] = c
@@ -173,12 +181,14 @@ func (t *Table) all() []*count {
 // Those stay while their passes wait, and until the coordinator has their shares back.
 func (t *Table) Follow() {
 	t.resumed.Do(t.resume)
-	standing := map[Spec]bool{}
+	standing := map[*count]bool{}
 	for id, intent := range t.config.Orders.Get().Intents.ByID {
 		if intent.Counts() {
 			spec := t.specOf(id, intent)
-			standing[spec] = true
-			_, _ = t.get(spec) // arming fails in the same way, and says so
+			if c, err := t.get(spec); err == nil { // or else arming fails in the same way, and says so
+				standing[c] = true
+				c.follow(spec)
+			}
 		}
 	}
 	needed := func(id int) bool {
@@ -189,7 +199,7 @@ func (t *Table) Follow() {
 	defer t.mu.Unlock()
 	for id, c := range t.counts {
 		switch {
-		case standing[c.Spec]:
+		case standing[c]:
 		case c.cleared.CompareAndSwap(0, t.config.Now()):
 			c.ask()
 		case c.settled.Load() && t.config.Now()-c.cleared.Load() > int64(lingerTime) && !needed(id):
@@ -199,6 +209,28 @@ func (t *Table) Follow() {
 			c.removeUnstored()
 		}
 	}
+}
+
+// follow takes up a new revision of the breakpoint. No later pass is dropped under the test of an earlier one.
+func (c *count) follow(spec Spec) {
+	c.retesting.Lock()
+	defer c.retesting.Unlock()
+	if test, err := spec.test(); err == nil && spec != *c.spec.Load() {
+		c.spec.Store(&spec)
+		c.account.Retest(test)
+		c.ask()
+	}
+}
+
+// apply takes the answer to a request, but for a share that is out of date.
+func (c *count) apply(request hostapi.CountRequest, spans []hitcount.Span) {
+	c.retesting.Lock()
+	defer c.retesting.Unlock()
+	if request.Revision != c.spec.Load().Revision {
+		spans = slices.DeleteFunc(spans, func(s hitcount.Span) bool { return s.First > request.Report.Wanted })
+		c.owesReport.Store(true)
+	}
+	c.account.Apply(spans)
 }
 
 func (c *count) ask() {
@@ -248,10 +280,10 @@ func (t *Table) Serve(ctx context.Context, client *rpc.Client) error {
 }
 
 func (c *count) request() hostapi.CountRequest {
-	report := c.account.Report()
+	spec, report := c.spec.Load(), c.account.Report()
 	report.End = c.table.config.Outbox.FullSince(c.Breakpoint)
 	return hostapi.CountRequest{
-		Breakpoint: c.Breakpoint, HitCondition: c.HitCondition, Times: c.Times,
+		Breakpoint: c.Breakpoint, HitCondition: spec.HitCondition, Times: spec.Times, Revision: spec.Revision,
 		Serial: c.table.config.Now(), Report: report, KnowsStall: c.stalled.Load(),
 	}
 }
@@ -272,7 +304,7 @@ func (c *count) call(ctx context.Context, client *rpc.Client, request hostapi.Co
 		c.rulings.put(id, ruling{said, reply.Unstored})
 	}
 	c.mu.Unlock()
-	c.account.Apply(reply.Spans)
+	c.apply(request, reply.Spans)
 	// An answer that leaves passes waiting for their records says nothing of a stall.
 	if r := request.Report; reply.Stalled || len(request.Passes) > 0 || c.account.Report().Limit >= r.Wanted {
 		c.stalled.Store(reply.Stalled)
@@ -294,7 +326,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error
 	unstored := c.recallUnstored()
 	// With --times alone, as every snapshot has, the coordinator gives no shares. So such a count is silent until its first pass,
 	// which spares a write for each host. An older one still reports, since a new coordinator waits to hear from every host.
-	asked := isNew && c.Times > 0 && c.HitCondition == everyPass
+	asked := isNew && c.spec.Load().Times > 0 && c.spec.Load().HitCondition == everyPass
 	if asked {
 		sent.Epoch = c.Epoch.Load()
 	}

@@ -21,7 +21,7 @@ import (
 func (t *Table) specOf(id int, intent hostapi.Intent) Spec {
 	key := fnv.New64a()
 	fmt.Fprintln(key, t.config.Orders.Get().Fleet, id, intent.Owner, intent.Expires.UnixMilli())
-	return Spec{Breakpoint: id, Key: key.Sum64()>>11 | 1, HitCondition: cmp.Or(intent.HitCondition, everyPass), Times: intent.Times}
+	return Spec{Breakpoint: id, Key: key.Sum64()>>11 | 1, HitCondition: cmp.Or(intent.HitCondition, everyPass), Times: intent.Times, Revision: intent.Revision}
 }
 
 // CounterFor returns the counter in which a member counts a breakpoint's passes, or nil.
@@ -105,7 +105,8 @@ func (c *count) verdictAt(place hitlog.Place) (hitcount.Verdict, uint64) {
 		return c.account.Verdict(place.Pass)
 	}
 	if past := c.pastOf(place.Epoch); past != nil {
-		return past.Verdict(c.test, place.Pass)
+		test, _ := c.spec.Load().test() // get has checked it
+		return past.Verdict(test, place.Pass)
 	}
 	return hitcount.Undecided, 0
 }
@@ -138,7 +139,7 @@ func (c *count) decide(record *hostapi.HitRecord) pass.Answer {
 	case verdict == hitcount.Void:
 		c.place(record, nextPlace)
 		return c.decide(record)
-	case verdict == hitcount.Undecided, verdict == hitcount.Met && c.Times > 0:
+	case verdict == hitcount.Undecided, verdict == hitcount.Met && c.spec.Load().Times > 0:
 		c.notePlaced(record)
 		c.ask()
 		return pass.Unknown
@@ -168,7 +169,7 @@ func (t *Table) Awaits(breakpoint int, id string, place hitlog.Place) bool {
 	}
 	verdict, _ := c.verdictAt(place)
 	_, isRuled := c.rulingOn(id)
-	return !isRuled && (verdict == hitcount.Undecided || verdict == hitcount.Met && c.Times > 0)
+	return !isRuled && (verdict == hitcount.Undecided || verdict == hitcount.Met && c.spec.Load().Times > 0)
 }
 
 // JudgeStored gives a pass in the outbox its verdict if there is one, or else offers it. It reports whether the pass may be a hit.

@@ -43,7 +43,7 @@ func (c *count) noteUnstored(request hostapi.CountRequest, reply hostapi.CountRe
 		c.removeUnstored()
 	}
 	for _, p := range request.Passes {
-		if said := reply.Rulings[p.Record.ID]; said.Met && reply.Unstored && c.Times > 0 {
+		if said := reply.Rulings[p.Record.ID]; said.Met && reply.Unstored && c.spec.Load().Times > 0 {
 			c.unstored = append(c.unstored, hostapi.HitRecord{Hit: p.Record.Hit, Judgement: hitlog.Judgement{Verdict: hitlog.Met, Pass: int(said.Number)}})
 			c.unstored[len(c.unstored)-1].Message = ""
 		}

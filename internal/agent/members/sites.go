@@ -17,7 +17,8 @@ import (
 // A Site is what came of a breakpoint in one member.
 type Site struct {
 	Goal      hostapi.Goal
-	Edition   uint8         // of its condition
+	Edition   uint8         // of its condition and message
+	Counts    bool          // it may come to have a hit count
 	Stops     bool          // a snapshot's breakpoint may come to need a pause
 	Plan      *hostapi.Plan // nil if it is not armed
 	Problem   string
@@ -122,11 +123,11 @@ func (m *Member) keepPlan(id int) {
 }
 
 // PlanOf returns the plan with which a breakpoint was armed under a condition, if that is one of its last two.
-func (m *Member) PlanOf(id int, condition string) *hostapi.Plan {
+func (m *Member) PlanOf(id int, intent hostapi.Intent) *hostapi.Plan {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, s := range []Site{m.sites[id], m.replaced[id]} {
-		if s.Plan != nil && s.Goal.Condition == condition {
+		if s.Plan != nil && s.Goal.Condition == intent.Condition && s.Goal.Log == intent.Log {
 			return s.Plan
 		}
 	}

@@ -55,10 +55,11 @@ type knownOrders struct {
 	Conditions map[int]editions `json:"conditions,omitempty"`
 }
 
-// editions are a breakpoint's last conditions, by trap.Hit.Edition.
+// editions are a breakpoint's last conditions and messages, by trap.Hit.Edition.
 type editions struct {
 	Latest uint8                 `json:"latest"`
 	Texts  [trap.Editions]string `json:"texts"`
+	Logs   [trap.Editions]string `json:"logs,omitzero"`
 }
 
 // Open takes up the last agent's copy.
@@ -164,7 +165,7 @@ func (o *Copy) LongCleared() []int {
 // Forget lets the next change of the orders drop some of those.
 func (o *Copy) Forget(settled []int) { o.settled.Store(&settled) }
 
-// followConditions gives each changed condition the next edition.
+// followConditions gives each changed condition or message the next edition.
 func (k *knownOrders) followConditions(old *knownOrders) {
 	for id, known := range old.Conditions {
 		if _, remembered := k.intent(id); remembered {
@@ -172,11 +173,11 @@ func (k *knownOrders) followConditions(old *knownOrders) {
 		}
 	}
 	for id, was := range old.Intents.ByID {
-		if now, stands := k.Intents.ByID[id]; stands && now.Condition != was.Condition {
+		if now, stands := k.Intents.ByID[id]; stands && (now.Condition != was.Condition || now.Log != was.Log) {
 			e := k.Conditions[id]
-			e.Texts[e.Latest] = was.Condition
+			e.Texts[e.Latest], e.Logs[e.Latest] = was.Condition, was.Log
 			e.Latest = (e.Latest + 1) % trap.Editions
-			e.Texts[e.Latest] = now.Condition
+			e.Texts[e.Latest], e.Logs[e.Latest] = now.Condition, now.Log
 			k.Conditions[id] = e
 		}
 	}
@@ -202,27 +203,27 @@ func (o *Copy) KnownIDs() []int {
 // HasHadCondition reports whether a breakpoint that stands has a condition, or had one before.
 func (o *Copy) HasHadCondition(id int) bool {
 	known := o.current.Load()
-	_, changed := known.Conditions[id]
-	return changed || known.Intents.ByID[id].Condition != ""
+	return known.Conditions[id].Texts != [trap.Editions]string{} || known.Intents.ByID[id].Condition != ""
 }
 
-// IntentAt is Intent with the condition of some edition. An earlier one has no Revision.
+// IntentAt is Intent with the condition and message of some edition. An earlier one has no Revision.
 func (o *Copy) IntentAt(id int, edition uint8) (hostapi.Intent, bool) {
 	known := o.current.Load()
 	intent, found := known.intent(id)
 	if e, changed := known.Conditions[id]; changed {
 		if intent.Condition = e.Texts[edition]; edition != e.Latest {
-			intent.Revision = 0
+			intent.Revision, intent.Log = 0, e.Logs[edition]
+			intent.Snapshot = intent.Snapshot && intent.Log == ""
 		}
 	}
 	return intent, found
 }
 
-// Edition returns the latest edition in which a breakpoint has had a condition.
-func (o *Copy) Edition(id int, condition string) uint8 {
+// Edition returns the latest edition in which a breakpoint has had the condition and message of an intent.
+func (o *Copy) Edition(id int, intent hostapi.Intent) uint8 {
 	e := o.current.Load().Conditions[id]
 	for age := range uint8(trap.Editions) {
-		if edition := (e.Latest + trap.Editions - age) % trap.Editions; e.Texts[edition] == condition {
+		if edition := (e.Latest + trap.Editions - age) % trap.Editions; e.Texts[edition] == intent.Condition && e.Logs[edition] == intent.Log {
 			return edition
 		}
 	}

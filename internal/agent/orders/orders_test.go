@@ -36,7 +36,7 @@ func TestAHitFindsTheConditionThatLetItThrough(t *testing.T) {
 		agent := must.Get(Open(db, dir))
 		intent := hostapi.Intent{BreakpointSpec: api.BreakpointSpec{Condition: strconv.Itoa(n)}}
 		agent.Set(hostapi.Orders{Intents: hostapi.Registry[hostapi.Intent]{}.With(1, intent)})
-		editions = append(editions, agent.Edition(1, intent.Condition))
+		editions = append(editions, agent.Edition(1, intent))
 		for was := max(0, n+1-trap.Editions); was <= n; was++ {
 			if got, _ := agent.IntentAt(1, editions[was]); got.Condition != strconv.Itoa(was) {
 				t.Fatalf("after %d changes, a hit of condition %d gets %q", n, was, got.Condition)

@@ -186,7 +186,7 @@ func (c *Service) describe(id int, intent hostapi.Intent) (api.Breakpoint, error
 	var ofCount []string
 	if intent.Counts() {
 		var countErr error
-		ofCount, countErr = c.describeCount(&breakpoint)
+		ofCount, countErr = c.describeCount(&breakpoint, intent)
 		err = cmp.Or(err, countErr)
 	}
 	if trouble := c.DB.Trouble(); trouble != nil {

@@ -119,9 +119,9 @@ func (c *Service) AwaitRecall(ctx context.Context, request hostapi.CountRequest)
 }
 
 // describeCount adds a breakpoint's count, and returns warnings if that waits for a host that is away, or is not whole.
-func (c *Service) describeCount(breakpoint *api.Breakpoint) (warnings []string, _ error) {
+func (c *Service) describeCount(breakpoint *api.Breakpoint, intent hostapi.Intent) (warnings []string, _ error) {
 	status, err := c.Counts.Describe(breakpoint.ID)
-	breakpoint.Passes, warnings = max(status.Passes, breakpoint.Hits), slices.Clone(status.Notes)
+	breakpoint.Passes, warnings = max(0, max(status.Passes, breakpoint.Hits)-int(intent.Uncounted)), slices.Clone(status.Notes)
 	away := status.Awaited
 	if !status.Stalled { // a host that is there may be about to answer
 		away = slices.DeleteFunc(c.Reach.HostsBehind(), func(host string) bool { return !slices.Contains(status.Awaited, host) })

@@ -98,7 +98,7 @@ type shown struct {
 
 // A Status describes a count.
 type Status struct {
-	Passes int
+	Passes int // with the intent's Uncounted ones
 	// Awaited names the hosts that new passes may have to wait for. Stalled says that some have been waiting for a while.
 	Awaited []string
 	Stalled bool

@@ -31,6 +31,9 @@ type write struct {
 	mayLetGo bool
 	keeps    bool // its hits are snapshots
 	holds    bool // its threads wait for their verdicts
+	// These are the intent's.
+	revision  int64
+	uncounted uint64
 
 	touched     map[uint64]bool // entries
 	promised    map[string]promise
@@ -74,7 +77,11 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 	w.roster, w.memories = c.fleet.Hosts(), c.fleet.Memories() // after the calls, so that it has their hosts
 	intent, stands := c.fleet.Intent(n.breakpoint)
 	w.mayLetGo, w.keeps = intent.Stops() || intent.Keeps(), intent.Keeps()
-	w.holds = holdsThreads(intent)
+	w.holds, w.revision, w.uncounted = holdsThreads(intent), intent.Revision, intent.Uncounted
+	w.mayLetGo = w.mayLetGo && !intent.Idle // or else its revision changes when that happens
+	if intent.Counts() {
+		test = intent.HitTest() // a host may still have an earlier one
+	}
 	if stands && slices.ContainsFunc(w.calls, func(c *call) bool { return c.WantsShare }) {
 		w.sharers = max(1, c.fleet.Sharers(n.breakpoint))
 	}
@@ -192,6 +199,7 @@ func (w *write) run() {
 			w.note(c)
 		}
 	}
+	w.book.Uncount(w.uncounted)
 	w.keepPromises()
 	var blocked time.Time
 	w.locked(func() { blocked = w.shown.blocked })
@@ -391,7 +399,7 @@ func (w *write) answer(c *call) {
 	epoch := c.Report.Epoch
 	e := w.book.Hosts[epoch]
 	c.reply.Spans, c.reply.Stalled = slices.Clone(e.Unheard), w.next(c) != nil
-	if c.WantsShare && w.sharers > 0 && e.Through >= c.Report.Wanted && (!w.book.IsFull() || !w.mayLetGo) {
+	if c.WantsShare && c.Revision == w.revision && w.sharers > 0 && e.Through >= c.Report.Wanted && (!w.book.IsFull() || !w.mayLetGo) {
 		if share, given := w.book.Share(epoch, w.sharers, w.waitingBesides(epoch)); given {
 			c.reply.Spans = append(c.reply.Spans, share)
 		}
@@ -432,7 +440,7 @@ func (w *write) publish() {
 
 // show makes the book what others see.
 func (n *count) show() {
-	status, sharing := Status{Passes: int(n.book.Total)}, map[uint64]bool{}
+	status, sharing := Status{Passes: int(n.book.Total + n.book.Uncounted)}, map[uint64]bool{}
 	for epoch, e := range n.book.Hosts {
 		if sharing[epoch] = !n.book.Recalled(epoch); !sharing[epoch] && !e.Closed {
 			status.Awaited = append(status.Awaited, e.Host)
