@@ -57,7 +57,7 @@ func (c *Coordinator) Status() Status {
 	reference := c.grant.pieceAt(now)
 	s := Status{
 		Phase: c.phase, Epoch: c.cfg.Epoch, Engaged: c.phase == Engaged || c.phase == Paused,
-		Paused: c.phase == Paused, Pause: c.grant.Pause, Confirmed: c.awaited == 0,
+		Paused: c.phase == Paused, Pause: c.grant.Pause, Confirmed: c.awaited == 0 && !c.mayHaveThawed(now),
 		Ending: c.ending, Lapsed: c.lapsed, Skew: time.Duration(c.skew), CatchingUp: c.catchUp,
 		Declined: c.repayment.declined, Rate: reference.rate, Lag: time.Duration(c.lag(reference.fleet)),
 		Repaying: c.repayment.active && c.phase == Free && c.view.silent == 0,
