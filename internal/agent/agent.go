@@ -31,12 +31,12 @@ import (
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
-	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/inject/clock"
 	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/launch"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/migrate"
 )
 
 // Config says how to run an agent. Only Home is required once it has joined.
@@ -86,7 +86,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := config.Home.Create(); err != nil {
 		return err
 	}
-	db, err := store.Open(config.Home.AgentDB(), hitlog.Migration(outbox.KeptHits, false))
+	db, err := store.Open(config.Home.AgentDB(), migrate.Unsealed(outbox.KeptHits, false))
 	if errors.Is(err, store.ErrInUse) {
 		return fmt.Errorf("an agent already runs in %s; stop it, or set %s to another folder", config.Home, home.Variable)
 	}
@@ -99,6 +99,9 @@ func Run(ctx context.Context, config Config) (err error) {
 			err = fmt.Errorf("%w: its file was damaged", ErrRestart)
 		}
 	}()
+	if err := migrate.Agent(db); err != nil {
+		return err
+	}
 
 	// The work outlasts ctx, so that the agent can say goodbye.
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -30,6 +30,7 @@ import (
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/migrate"
 )
 
 const (
@@ -88,6 +89,9 @@ func (c Config) snapshotWait() time.Duration {
 // lead runs the coordinator until leading ends, with the term or at shutdown. To all its parts, losing the lead is a restart.
 func (m *member) lead(leading context.Context, term *replica.Term, outdated func(why string)) (err error) {
 	config, db := m.config, term.DB
+	if err := migrate.Coordinator(db); err != nil {
+		return err
+	}
 	ctx, end := context.WithCancel(term.Ctx)
 	defer end()
 

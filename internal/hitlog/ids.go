@@ -9,8 +9,8 @@ import (
 )
 
 var (
-	indexes = store.Table[uint64]("hit-indexes")     // of the hits that have entries of their own, by id
-	blocks  = store.Logs[[]byte](store.BundlesTable) // of those in bundles, by the id's stem; each is a block as uvarints
+	indexes = store.Table[uint64]("hit-indexes") // of the hits that have entries of their own, by id
+	blocks  = store.Logs[[]byte]("hit-blocks")   // of those in bundles, by the id's stem; each is a block as uvarints
 )
 
 const blockSize = 256

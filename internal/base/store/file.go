@@ -144,18 +144,10 @@ func (f *fileTables) commit() (wrote bool) {
 	defer blameFile()
 	if f.changed {
 		_, sum := f.summary()
-		f.put(formatTable, summaryKey, binary.BigEndian.AppendUint64([]byte{f.neededFormat()}, sum+f.added))
+		f.put(formatTable, summaryKey, binary.BigEndian.AppendUint64([]byte{Format}, sum+f.added))
 		check(f.tx.Commit())
 	}
 	return f.changed
-}
-
-// neededFormat returns the oldest format that has all that is in the file.
-func (f *fileTables) neededFormat() byte {
-	if f.tx.Bucket([]byte(BundlesTable)) == nil {
-		return firstSealedFormat
-	}
-	return format
 }
 
 func (f *fileTables) summary() (format int, sum uint64) {
@@ -167,7 +159,7 @@ func (f *fileTables) summary() (format int, sum uint64) {
 
 func writeFormat(tx *Tx) {
 	file := tx.tables.(*fileTables)
-	check(file.create(formatTable).Put([]byte(versionKey), []byte(strconv.Itoa(int(file.neededFormat())))))
+	check(file.create(formatTable).Put([]byte(versionKey), []byte(strconv.Itoa(Format))))
 }
 
 // readFormat returns 0 for an empty file.
@@ -177,7 +169,7 @@ func (db *DB) readFormat() (found int, err error) {
 			return
 		}
 		file.unsealed = true
-		if found, _ = strconv.Atoi(string(file.get(formatTable, versionKey))); found <= 0 || firstSealedFormat <= found && found <= format {
+		if found, _ = strconv.Atoi(string(file.get(formatTable, versionKey))); found <= 0 || firstSealedFormat <= found && found <= Format {
 			check(damage("it does not say which format it has"))
 		}
 	})

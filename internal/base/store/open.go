@@ -18,17 +18,12 @@ import (
 	"lull.example/lull/internal/base/statefile"
 )
 
-// format is the version of everything that lull stores. A change to a stored
-// type that old files do not decode into needs a new number and a Migration.
-// Format 2 packed the stacks. Format 3 added checksums, and the log of hits that both daemons share.
-// Format 4 added bundles of hits. A file has format 3 until it has their table, so that the last release can still open most.
-const (
-	format            = 4
-	firstSealedFormat = 3
-)
+// Format is the version of everything that lull stores. Each release raises it, so that earlier releases refuse its files.
+// Format 2 packed the stacks. Format 3 added checksums, and the log of hits that both daemons share. Format 4 added bundles of hits.
+// A change to a stored type that old files do not decode into needs a step in the package migrate.
+const Format = 5
 
-// BundlesTable names the table that only a file of format 4 has.
-const BundlesTable = "hit-blocks"
+const firstSealedFormat = 3
 
 const (
 	// lockPatience outlasts a daemon that is on its way out, such as the agent of a killed watchdog.
@@ -97,11 +92,11 @@ func open(path string, migration Migration) (*DB, error) {
 		if err = db.migrate(migration); err == nil {
 			err = errReplaced
 		}
-	case found > format:
-		err = fmt.Errorf("it has format %d, and this lull reads format %d; upgrade lull", found, format)
+	case found > Format:
+		err = fmt.Errorf("it has format %d, and this lull reads format %d; upgrade lull", found, Format)
 	default:
-		if err = db.startScrub(scrubPatience); err == nil && doubtful {
-			_ = db.Update(writeFormat) // over the damaged meta page, as the next write would
+		if err = db.startScrub(scrubPatience); err == nil && (doubtful || found < Format) {
+			_ = db.Update(writeFormat) // or else the next write does the same, which also replaces a damaged meta page
 		}
 	}
 	if db.condemn(err); err != nil {
@@ -215,7 +210,7 @@ func (db *DB) migrate(migration Migration) error {
 		err = statefile.Rename(path, db.path)
 	}
 	if err != nil {
-		return fmt.Errorf("cannot convert it to format %d, which needs room for a second copy: %w", format, err)
+		return fmt.Errorf("cannot convert it to format %d, which needs room for a second copy: %w", Format, err)
 	}
 	return nil
 }

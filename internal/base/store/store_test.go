@@ -82,7 +82,7 @@ func TestOpenRefuses(t *testing.T) {
 	if _, err := Open(path, Migration{}); !errors.Is(err, ErrInUse) {
 		t.Errorf("a second Open gave %v", err)
 	}
-	writeBare(t, path+"-newer", [3]string{"format", "version", strconv.Itoa(format + 1)})
+	writeBare(t, path+"-newer", [3]string{"format", "version", strconv.Itoa(Format + 1)})
 	if _, err := Open(path+"-newer", Migration{}); err == nil || !strings.Contains(err.Error(), "upgrade lull") {
 		t.Errorf("a newer format gave %v", err)
 	}
@@ -120,16 +120,16 @@ func TestMigrationIsAllOrNothing(t *testing.T) {
 	}
 }
 
-func TestAFileHasTheNewestFormatOnlyOnceItNeedsThat(t *testing.T) {
+// Earlier releases refuse a file by the number in its summary.
+func TestOpeningAFileRaisesItsFormat(t *testing.T) {
 	t.Parallel()
-	path := filepath.Join(t.TempDir(), "db")
-	for i, table := range []Table[int]{"plain", BundlesTable} {
-		db := must.Get(Open(path, Migration{}))
-		must.Succeed(t, table.Save(db, "key", 1))
-		if got := must.Get(db.readFormat()); got != firstSealedFormat+i {
-			t.Errorf("with the table %s, the file has format %d", table, got)
+	for older := byte(firstSealedFormat); older < Format; older++ {
+		path := filepath.Join(t.TempDir(), "db")
+		summary, _ := seal(formatTable, []byte(summaryKey), []byte{older, 0, 0, 0, 0, 0, 0, 0, 0})
+		writeBare(t, path, [3]string{formatTable, versionKey, "3"}, [3]string{formatTable, summaryKey, string(summary)})
+		db := mustOpen(t, path)
+		if got := must.Get(db.readFormat()); got != Format || db.Problem() != "" {
+			t.Errorf("a file of format %d has format %d once it is open, and the problem %q", older, got, db.Problem())
 		}
-		must.Succeed(t, db.Close())
 	}
-	mustOpen(t, path)
 }

@@ -13,13 +13,14 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/migrate"
 	"lull.example/lull/internal/token"
 )
 
 var limits = hitlog.Limits{Hits: 2_000_000, StackBytes: 1 << 30}
 
-// Migration converts a coordinator's file of an older format.
-var Migration = hitlog.Migration(limits, true)
+// Migration converts a coordinator's file of format 1 or 2.
+var Migration = migrate.Unsealed(limits, true)
 
 // A Store lists each hit once, however often it is reported. It is safe for concurrent use.
 type Store struct {

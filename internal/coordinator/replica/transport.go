@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
 )
 
 const (
@@ -24,6 +26,10 @@ const (
 	maxCallBytes    = 2 << 30
 )
 
+// ofThisFormat ends the names of the calls for votes, so that only members of one release elect each other. In an upgrade,
+// the earlier release therefore leads until two of the three are replaced, and never again. Any member follows any leader.
+var ofThisFormat = fmt.Sprint("-", store.Format)
+
 // The calls between members.
 var (
 	askStanding   = rpc.NewMethod[string, answer]("members/standing")
@@ -31,8 +37,8 @@ var (
 	askHears      = rpc.NewMethod[string, bool]("members/hears")
 	admit         = rpc.NewMethod[string, api.None]("members/admit")
 	appendEntries = rpc.NewMethod[*raft.AppendEntriesRequest, raft.AppendEntriesResponse]("members/append")
-	requestVote   = rpc.NewMethod[*raft.RequestVoteRequest, raft.RequestVoteResponse]("members/vote")
-	preVote       = rpc.NewMethod[*raft.RequestPreVoteRequest, raft.RequestPreVoteResponse]("members/pre-vote")
+	requestVote   = rpc.NewMethod[*raft.RequestVoteRequest, raft.RequestVoteResponse]("members/vote" + ofThisFormat)
+	preVote       = rpc.NewMethod[*raft.RequestPreVoteRequest, raft.RequestPreVoteResponse]("members/pre-vote" + ofThisFormat)
 	takeOver      = rpc.NewMethod[*raft.TimeoutNowRequest, raft.TimeoutNowResponse]("members/take-over")
 	sendPart      = rpc.NewMethod[part, raft.InstallSnapshotResponse]("members/state")
 )

@@ -1,4 +1,4 @@
-package hitlog
+package migrate
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hitlog"
 )
 
 // The releases' own files are opened in e2e/release. These have what those lack: readings in
@@ -38,17 +39,19 @@ func TestMigrationOfAnAgentsLog(t *testing.T) {
 		return err
 	}), file.Close()))
 
-	db := must.Get(store.Open(path, Migration(roomy, false)))
+	db := must.Get(store.Open(path, Unsealed(hitlog.Limits{Hits: 1 << 20, StackBytes: 1 << 30}, false)))
 	defer db.Close()
 	must.Succeed(t, db.View(func(tx *store.Tx) {
-		expectPage(t, Filter{}.Page(tx, api.Cursor{}), "stop pass")
-		stop, _ := Find(tx, "stop")
-		pass, _ := Find(tx, "pass")
-		tally, _ := Tallies.Get(tx, 1)
+		if hits := (hitlog.Filter{}).Page(tx, api.Cursor{}).Hits; len(hits) != 2 || hits[0].ID != "stop" || hits[1].ID != "pass" {
+			t.Errorf("the hits are %+v", hits)
+		}
+		stop, _ := hitlog.Find(tx, "stop")
+		pass, _ := hitlog.Find(tx, "pass")
+		tally, _ := hitlog.Tallies.Get(tx, 1)
 		if string(stop.Stack) != "better" || string(pass.Stack) != "waiting" || !strings.Contains(pass.Note, "not known") || tally.Hits != 70 {
 			t.Errorf("got %+v, %+v and %+v", stop, pass, tally)
 		}
-		if parts := Offer(tx, "", &Message{}).Parts; len(parts) != 1 || len(parts[0].Items) != 5 {
+		if parts := hitlog.Offer(tx, "", &hitlog.Message{}).Parts; len(parts) != 1 || len(parts[0].Items) != 5 {
 			t.Errorf("a coordinator is offered %+v", parts)
 		}
 	}))
