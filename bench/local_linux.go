@@ -23,7 +23,7 @@ func (o options) measureLocal(ctx context.Context, builds string) (*report, erro
 		}
 	}
 	woven, plain := filepath.Join(builds, "woven"), filepath.Join(builds, "plain")
-	if err := fleettest.BuildFernhill(ctx, o.lull, woven); err != nil {
+	if err := o.sizes.Build(ctx, o.lull, woven); err != nil {
 		return nil, err
 	}
 	r := &report{}
@@ -33,7 +33,7 @@ func (o options) measureLocal(ctx context.Context, builds string) (*report, erro
 		}
 	}
 	if o.rounds > 0 {
-		if err := fleettest.BuildFernhill(ctx, "go", plain); err != nil {
+		if err := o.sizes.Build(ctx, "go", plain); err != nil {
 			return nil, err
 		}
 		if r.Throughput, err = o.measureThroughput(ctx, plain, woven); err != nil {
@@ -50,6 +50,7 @@ func (o options) plan(ctx context.Context, bin string, flags ...string) (fleette
 		return fleettest.Fernhill{}, err
 	}
 	fernhill := fleettest.Fernhill{Bin: bin, Dir: dir}
+	flags = append(flags, o.sizes.PlanFlags()...)
 	flags = append(flags, "--size", strconv.Itoa(o.size), "--rate", strconv.Itoa(o.rate), "--hosts", strconv.Itoa(o.hosts), "--store", o.store)
 	if err := fernhill.Plan(ctx, flags...); err != nil {
 		return fernhill, errors.Join(err, os.RemoveAll(dir))

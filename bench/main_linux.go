@@ -23,6 +23,7 @@ import (
 	"syscall"
 	"time"
 
+	"lull.example/lull/bench/stage"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -31,6 +32,7 @@ type options struct {
 	stackWait                     bool
 	lull, bin, home, log, records string
 	size, hosts, rate             int
+	sizes                         stage.Sizes
 	store, location               string
 	stops                         int
 	pause, run                    time.Duration
@@ -67,6 +69,7 @@ func main() {
 	flag.StringVar(&o.log, "log", "", "the `file` that --home writes its timings to, and --records reads them from")
 	flag.StringVar(&o.records, "records", "", "report on that fleet from the records in this `folder`")
 	flag.StringVar(&o.bin, "bin", "", "with --records, the `folder` that has the fernhill program (default: build it)")
+	o.sizes.AddFlags()
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

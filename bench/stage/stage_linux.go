@@ -33,6 +33,7 @@ var (
 // Options say what to run.
 type Options struct {
 	Shape
+	Sizes           Sizes
 	Lull, Bin       string
 	Size, Rate      int
 	Coordinators    int // 1 by default
@@ -49,6 +50,7 @@ func (o *Options) AddFlags() {
 	flag.IntVar(&o.Size, "size", 25, "Fernhill's size, in processes")
 	flag.IntVar(&o.Rate, "rate", 0, "front-door requests a second (default: follows from the size and the kind of fleet)")
 	flag.BoolVar(&o.Keep, "keep", false, "keep the fleet's logs and record")
+	o.Sizes.AddFlags()
 	o.Remote.addFlags()
 }
 
@@ -112,11 +114,12 @@ func (o *Options) build(ctx context.Context, folder string) (err error) {
 		return err
 	}
 	o.Bin = filepath.Join(folder, "fernhill")
-	return fleettest.BuildFernhill(ctx, o.Lull, o.Bin)
+	return o.Sizes.Build(ctx, o.Lull, o.Bin)
 }
 
 func (o *Options) start(ctx context.Context, fernhill fleettest.Fernhill) (*fleettest.Fleet, error) {
-	err := fernhill.Plan(ctx, "--size", strconv.Itoa(o.Size), "--rate", strconv.Itoa(o.Rate), "--hosts", strconv.Itoa(o.Hosts), "--launcher", fleettest.Launcher(o.Lull))
+	err := fernhill.Plan(ctx, append(o.Sizes.PlanFlags(),
+		"--size", strconv.Itoa(o.Size), "--rate", strconv.Itoa(o.Rate), "--hosts", strconv.Itoa(o.Hosts), "--launcher", fleettest.Launcher(o.Lull))...)
 	if err != nil {
 		return nil, err
 	}

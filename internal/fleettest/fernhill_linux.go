@@ -21,6 +21,18 @@ func BuildFernhill(ctx context.Context, tool, bin string, flags ...string) error
 	return Build(ctx, tool, "examples/fernhill", append(flags, "-o", bin+"/", "./cmd/...")...)
 }
 
+// BuildRealSizedFernhill is BuildFernhill for `plan --real-size`. With empty caches it takes some minutes.
+func BuildRealSizedFernhill(ctx context.Context, tool, bin string) error {
+	root, err := Root(ctx)
+	if err != nil {
+		return err
+	}
+	build := exec.CommandContext(ctx, "go", "run", "./cmd/fernhill", "build", "--tool", tool, "--bin", bin)
+	build.Dir = filepath.Join(root, "examples/fernhill")
+	_, err = output(build)
+	return err
+}
+
 // A Fernhill is one run of the sample fleet.
 type Fernhill struct {
 	Bin string // its programs

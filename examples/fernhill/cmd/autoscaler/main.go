@@ -1,5 +1,5 @@
 // Autoscaler adds members to Fernhill's busy groups, and removes them again.
-// Its arguments are the command that starts a member.
+// Its arguments are the command that starts a member. In the name of that program, {group} stands for the member's group.
 package main
 
 import (
@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"lull.example/fernhill/internal/catalog"
@@ -107,6 +108,7 @@ func (a *autoscaler) grow(group string) error {
 	a.started++
 	name := fmt.Sprintf("%s-auto%d", group, a.started)
 	command := slices.Concat(flag.Args(), []string{"--group=" + group, "--name=" + name, "--address=" + net.JoinHostPort(host, port)})
+	command[0] = strings.ReplaceAll(command[0], "{group}", group)
 	process, err := launcher.Start(launcher.Prefix(*prefix).Command(group, name, command))
 	if err != nil {
 		return fmt.Errorf("start %s: %w", name, err)

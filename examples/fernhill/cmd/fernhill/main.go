@@ -18,6 +18,7 @@ var commands = []struct {
 	name, summary string
 	declare       command
 }{
+	{"build", "build a large program for each group, for `plan --real-size`", buildCommand},
 	{"plan", "write the fleet file for a size and some hosts", planCommand},
 	{"run", "run a fleet file's processes, with no debugger", runCommand},
 	{"surge", "add members to a group of a running fleet", surgeCommand},

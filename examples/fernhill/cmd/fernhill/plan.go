@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"lull.example/fernhill/internal/plan"
 )
@@ -18,6 +20,13 @@ func planCommand(flags *flag.FlagSet) func(context.Context) error {
 	flags.IntVar(&o.Workers, "saturate", 0, "replace the open loop with this many closed loops")
 	flags.BoolVar(&o.Symptoms, "symptoms", false, "add customers whose requests hang, fail or get a wrong price")
 	flags.BoolVar(&o.Queue, "queue", false, "add a route that crosses a NATS queue")
+	flags.BoolVar(&o.RealSize, "real-size", false, "give the API and pricing members real heaps, and the programs of the command build")
+	o.Heaps = map[string]int{}
+	flags.Func("heap", "`GROUP=MB` sets the live heap of each member of a group; it may be repeated", func(text string) (err error) {
+		group, size, _ := strings.Cut(text, "=")
+		o.Heaps[group], err = strconv.Atoi(size)
+		return err
+	})
 	flags.StringVar(&o.Launcher, "launcher", "", "`words` before the commands of the autoscaler's members; {group} and {name} are filled in")
 	flags.StringVar(&o.Bin, "bin", "", "the `folder` of Fernhill's programs (default: this program's)")
 	flags.StringVar(&o.Data, "data", "", "the `folder` for the stores (default: data, beside the fleet file)")

@@ -89,8 +89,8 @@ func Steady(processes []*record.Process) bool {
 	return err == nil
 }
 
-// steadyWindow runs from when the first load generators were all steady until
-// shut-down began.
+// steadyWindow runs from when the first load generators were all steady, and the first members' caches full,
+// until shut-down began.
 func steadyWindow(processes []*record.Process) (window, error) {
 	firstSteady := int64(math.MaxInt64)
 	for _, p := range processes {
@@ -103,12 +103,18 @@ func steadyWindow(processes []*record.Process) (window, error) {
 	}
 	w := window{to: shutdown(processes)}
 	for _, p := range processes {
-		if p.Group == catalog.Load && p.Began < firstSteady {
-			steady, ok := p.Reached(record.Steady)
+		awaited := record.Steady
+		if _, fills := p.Reached(record.Filling); fills {
+			awaited = record.Filled
+		} else if p.Group != catalog.Load {
+			continue
+		}
+		if p.Began < firstSteady {
+			ready, ok := p.Reached(awaited)
 			if !ok {
 				return window{}, ErrNotSteady
 			}
-			w.from = max(w.from, steady)
+			w.from = max(w.from, ready)
 		}
 	}
 	return w, nil

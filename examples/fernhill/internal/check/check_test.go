@@ -205,3 +205,15 @@ func TestAStallIsToldAndExcusesNothing(t *testing.T) {
 		t.Errorf("the problems are %q", problems)
 	}
 }
+
+func TestStartUpLastsUntilEveryCacheIsFull(t *testing.T) {
+	r := newRun()
+	r.store.Entries = []record.Entry{{Real: second, Phase: record.Filling}, incident(2500*ms, record.Election)}
+	if Steady([]*record.Process{r.load, r.store}) {
+		t.Error("the fleet is steady while a cache is being filled")
+	}
+	r.store.Entries = append(r.store.Entries, record.Entry{Real: 3 * second, Phase: record.Filled})
+	if report := r.check(t); report.From != 3*second || !report.Clean {
+		t.Errorf("got %+v", report)
+	}
+}

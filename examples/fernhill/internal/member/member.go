@@ -18,6 +18,7 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/sys/unix"
 
+	"lull.example/fernhill/internal/cache"
 	"lull.example/fernhill/internal/record"
 )
 
@@ -32,6 +33,7 @@ type Member struct {
 	Record            *record.Recorder
 
 	metadata string
+	cache    *cache.Cache // nil unless it is real-sized
 }
 
 // Main parses the command line and calls run, whose context ends when the
@@ -78,6 +80,22 @@ func reserveDescriptors() {
 	fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest)
 	if err == nil { // or else the limit on open files is lower
 		_ = unix.Close(fd)
+	}
+}
+
+// FillCache gives the member a real service's heap and goroutines. Call it before the member serves.
+func (m *Member) FillCache(ctx context.Context, bytes int64) {
+	m.Record.Add(record.Entry{Phase: record.Filling})
+	m.cache = cache.New(bytes)
+	m.cache.Follow(ctx)
+	m.Record.Add(record.Entry{Phase: record.Filled})
+}
+
+// Served counts a call, and updates the cache if there is one.
+func (m *Member) Served() {
+	m.Record.Served()
+	if m.cache != nil {
+		m.cache.Update()
 	}
 }
 

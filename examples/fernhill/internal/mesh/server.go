@@ -50,7 +50,7 @@ func NewServer(m *member.Member) *Server {
 // Handle adds a method. Call it before Serve.
 func Handle[Request, Reply any](s *Server, method string, serve func(context.Context, Request) (Reply, error)) {
 	s.methods[method] = func(ctx context.Context, decode func(any) error) (any, error) {
-		s.member.Record.Served()
+		s.member.Served()
 		var request Request
 		if err := decode(&request); err != nil {
 			return nil, err

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"lull.example/fernhill/internal/builds"
 	"lull.example/fernhill/internal/catalog"
 )
 
@@ -41,6 +42,9 @@ type Options struct {
 	Postgres           bool
 	Symptoms           bool // adds the customers, beyond Size
 	Queue              bool // adds the Deliver route's three processes, beyond Size
+
+	RealSize bool           // gives the API and pricing members heaps, and each group its own program
+	Heaps    map[string]int // in MB, for each member of these groups, in place of the usual mix
 }
 
 type planner struct {
@@ -59,6 +63,11 @@ func New(o Options) (Fleet, error) {
 	if len(o.Hosts) == 0 || o.Rate < 0 || o.Workers < 0 {
 		return Fleet{}, errors.New("give at least one host, and no rate or number of workers below 0")
 	}
+	for group, heap := range o.Heaps {
+		if _, ok := catalog.Find(group); !ok || heap <= 0 {
+			return Fleet{}, fmt.Errorf("%s=%d is not an API or pricing group and a heap above 0", group, heap)
+		}
+	}
 	if o.Rate == 0 {
 		o.Rate = min(fullRate, minRate+(o.Size-MinSize)*(fullRate-minRate)/(FullSize-MinSize))
 	}
@@ -73,12 +82,7 @@ func New(o Options) (Fleet, error) {
 	const autoscalerAndStandby = 2
 	services := max(catalog.Required, o.Size-len(p.fleet.Services)-autoscalerAndStandby)
 	groups := min(services, len(catalog.Groups))
-	for i, members := range apportion(services, catalog.Groups[:groups]) {
-		for n := range members {
-			host := p.nextHost()
-			p.add(host, "service", catalog.Groups[i].Name, n, p.addresses.any(host), flag("groups", groups))
-		}
-	}
+	p.planServices(services, groups)
 	if o.Symptoms {
 		p.add(p.host(0), "customers", catalog.Customers, 0, "")
 	}
@@ -87,6 +91,28 @@ func New(o Options) (Fleet, error) {
 	}
 	p.planAutoscaler(groups)
 	return p.fleet, p.addresses.err
+}
+
+// planServices adds the API and pricing members.
+func (p *planner) planServices(services, groups int) {
+	planned := 0
+	for i, members := range apportion(services, catalog.Groups[:groups]) {
+		group := catalog.Groups[i].Name
+		for n := range members {
+			host := p.nextHost()
+			s := p.add(host, "service", group, n, p.addresses.any(host), flag("groups", groups))
+			heap := p.Heaps[group]
+			if p.RealSize {
+				s.Command[0] = filepath.Join(p.Bin, builds.Program(group))
+				heap = cmp.Or(heap, heapOf(planned, services))
+			}
+			if heap > 0 {
+				s.Command = append(s.Command, flag("heap", heap))
+				delete(s.Env, "GOGC")
+			}
+			planned++
+		}
+	}
 }
 
 func (p *planner) planMetadata() {
@@ -172,12 +198,19 @@ func (p *planner) planAutoscaler(groups int) {
 	if p.Workers > 0 {
 		args = append(args, flag("limit", 1)) // keep the fleet the same while its throughput is measured
 	}
-	args = append(args, "--", filepath.Join(p.Bin, "service"), flag("groups", groups))
-	p.add(host, "autoscaler", catalog.Autoscaler, 0, p.addresses.any(host), append(args, p.shared(host)...)...)
+	command := []string{filepath.Join(p.Bin, "service")}
+	if p.RealSize {
+		command = []string{filepath.Join(p.Bin, builds.Program("{group}")), flag("heap", usualHeap)}
+	}
+	args = slices.Concat(args, []string{"--"}, command, []string{flag("groups", groups)}, p.shared(host))
+	s := p.add(host, "autoscaler", catalog.Autoscaler, 0, p.addresses.any(host), args...)
+	if p.RealSize {
+		delete(s.Env, "GOGC") // its members inherit that
+	}
 }
 
-// add adds the nth member of a group.
-func (p *planner) add(host Host, program, group string, n int, address string, args ...string) {
+// add adds the nth member of a group, which the caller may change until the next is added.
+func (p *planner) add(host Host, program, group string, n int, address string, args ...string) *Service {
 	s := Service{Group: group, Name: name(group, n), Host: host.Name}
 	s.Command = append([]string{filepath.Join(p.Bin, program), flag("group", group), flag("name", s.Name)}, p.shared(host)...)
 	if address != "" {
@@ -195,6 +228,7 @@ func (p *planner) add(host Host, program, group string, n int, address string, a
 	p.witnessed[host.Name] = true
 	s.Command = append(s.Command, args...)
 	p.fleet.Services = append(p.fleet.Services, s)
+	return &p.fleet.Services[len(p.fleet.Services)-1]
 }
 
 // shared returns the flags that every process on a host has.

@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -66,13 +67,35 @@ func TestSizes(t *testing.T) {
 	}
 }
 
+func TestARealSizedFleetHasTheMixOfHeapsAndAProgramForEachGroup(t *testing.T) {
+	for _, c := range []struct{ size, huge, large, programs int }{{25, 1, 1, catalog.Required}, {60, 1, 4, 40}, {600, 5, 57, 40}} {
+		fleet, err := New(Options{Size: c.size, Hosts: machines(3), RealSize: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var heaps []int
+		count, programs := map[int]int{}, map[string]bool{}
+		for _, s := range fleet.Services {
+			if _, ok := catalog.Find(s.Group); ok {
+				heap, _ := strconv.Atoi(flagValue(s, "heap"))
+				heaps, programs[s.Command[0]] = append(heaps, heap), true
+				count[heap]++
+			}
+		}
+		slices.Sort(heaps)
+		if heaps[len(heaps)/2] != usualHeap || count[hugeHeap] != c.huge || count[largeHeap] != c.large || len(programs) != c.programs {
+			t.Errorf("size %d has %d programs, and these heaps: %v", c.size, len(programs), count)
+		}
+	}
+}
+
 func TestBadInputIsRefused(t *testing.T) {
 	for _, text := range []string{"", "0", "-3", "a,a", "a,,b", "=b", "a="} {
 		if hosts, err := ParseHosts(text); err == nil {
 			t.Errorf("%q gave %v", text, hosts)
 		}
 	}
-	for _, o := range []Options{{Size: 24, Hosts: machines(1)}, {Size: 25}, {Size: 10_000, Hosts: machines(1)}} {
+	for _, o := range []Options{{Size: 24, Hosts: machines(1)}, {Size: 25}, {Size: 25, Hosts: machines(1), Heaps: map[string]int{"store": 100}}, {Size: 10_000, Hosts: machines(1)}} {
 		if _, err := New(o); err == nil {
 			t.Errorf("%+v was planned", o)
 		}

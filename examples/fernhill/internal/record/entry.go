@@ -39,6 +39,8 @@ type Phase string
 
 // Only load generators become steady, and only consensus members lead.
 const (
+	Filling  Phase = "filling"  // it began to fill its cache
+	Filled   Phase = "filled"   // its cache is full
 	Leading  Phase = "leading"  // it won an election
 	Steady   Phase = "steady"   // every route has been answering for a while
 	Stopping Phase = "stopping" // the process was asked to stop
