@@ -7,6 +7,7 @@ import (
 	"time"
 	"unsafe"
 
+	"lull.example/lull/internal/base/textcut"
 	"lull.example/lull/internal/token/abi"
 )
 
@@ -121,10 +122,11 @@ func (p *Process) readTexts(log uint64, call *LoggedCall) (bool, error) {
 		abi.LullOperation: &call.Operation, abi.LullStatus: &call.Status, abi.LullRequest: &call.Request, abi.LullReplied: &call.Reply,
 	} {
 		excerpt := &excerpts[kind]
-		*text = strings.ToValidUTF8(string(excerpt.Bytes[:min(excerpt.Size, abi.LullExcerptLen)]), "\ufffd")
+		kept, rest := excerpt.Bytes[:min(excerpt.Size, abi.LullExcerptLen)], ""
 		if excerpt.Size > abi.LullExcerptLen {
-			*text += "…"
+			kept, rest = textcut.Mend(kept), "…"
 		}
+		*text = strings.ToValidUTF8(string(kept), "\ufffd") + rest
 	}
 	number, err := readWord(p.mem, log+uint64(unsafe.Offsetof(layout.Calls))+index*uint64(unsafe.Sizeof(layout.Calls[0])))
 	return number == call.Number, err

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/textcut"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/reader/stack"
 )
@@ -111,7 +112,7 @@ func wordOf(v expr.Value, limit int64) string {
 	case basic.Info()&types.IsString != 0:
 		text, _ := v.Bytes(limit)
 		if size, _ := v.Len(); size > limit && text != nil {
-			text = append(slices.Clip(text), "…"...)
+			text = append(slices.Clip(textcut.Mend(text)), "…"...)
 		}
 		return strings.ToValidUTF8(string(text), "?")
 	case basic.Info()&(types.IsInteger|types.IsUnsigned) == types.IsInteger:

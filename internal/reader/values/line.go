@@ -13,6 +13,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"lull.example/lull/internal/base/textcut"
 	"lull.example/lull/internal/reader/expr"
 )
 
@@ -200,7 +201,13 @@ func constantName(v expr.Value) string {
 }
 
 // start reads up to limit bytes of a string or of bytes, or as many as a partial copy has. Rest says what is left out.
+// It cuts no character in two.
 func start(v expr.Value, limit int64) (text []byte, rest string, err error) {
+	return startCutBy(textcut.Mend, v, limit)
+}
+
+// startCutBy is start, with a function that may shorten what is not whole.
+func startCutBy(cut func([]byte) []byte, v expr.Value, limit int64) (text []byte, rest string, err error) {
 	length, err := v.Len()
 	if err != nil {
 		return nil, "", err
@@ -208,6 +215,9 @@ func start(v expr.Value, limit int64) (text []byte, rest string, err error) {
 	const shortest = 16
 	for limit = min(limit, length); ; limit, rest = limit/2, ", "+expr.ErrNotCaptured.Error() {
 		if text, err = v.Bytes(limit); limit <= shortest || !errors.Is(err, expr.ErrNotCaptured) {
+			if limit < length {
+				text = cut(text)
+			}
 			return text, more(length-int64(len(text))) + rest, err
 		}
 	}
@@ -221,7 +231,11 @@ func more(missing int64) string {
 }
 
 func (l *line) quoted(v expr.Value, limit int64) error {
-	text, rest, err := start(v, limit)
+	cut := textcut.Mend
+	if l.isHexadecimal() { // which shows bytes, and not characters
+		cut = slices.Clip
+	}
+	text, rest, err := startCutBy(cut, v, limit)
 	if err != nil {
 		return err
 	}
@@ -270,10 +284,11 @@ func (l *line) cString(v expr.Value) error {
 	if err != nil {
 		return err
 	}
-	l.add("(*C.char) ", strconv.Quote(string(text)))
+	rest := ""
 	if !isWhole {
-		l.add("...")
+		text, rest = textcut.Mend(text), "..."
 	}
+	l.add("(*C.char) ", strconv.Quote(string(text)), rest)
 	return nil
 }
 
@@ -420,11 +435,7 @@ func readableBytes(v expr.Value, longest int64) (string, bool) {
 		return "", false
 	}
 	text, rest, err := start(v, longest)
-	whole := text
-	for rest != "" && len(whole) > max(len(text)-utf8.UTFMax+1, 0) && !utf8.Valid(whole) { // it was cut inside a character
-		whole = whole[:len(whole)-1]
-	}
-	binary := slices.ContainsFunc([]rune(string(whole)), func(r rune) bool { return r == utf8.RuneError || !unicode.IsPrint(r) && !unicode.IsSpace(r) })
+	binary := slices.ContainsFunc([]rune(string(text)), func(r rune) bool { return r == utf8.RuneError || !unicode.IsPrint(r) && !unicode.IsSpace(r) })
 	return strconv.Quote(string(text) + rest), err == nil && len(text) > 0 && !binary
 }
 
