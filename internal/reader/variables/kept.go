@@ -208,8 +208,8 @@ func (x *lister) findAddressed(v *Variable, k keeper) bool {
 	if !isStored && (p.to == machine.Cell{} || v.Captured) {
 		return false
 	}
-	if !isStored && v.Argument { // it is on its way from the registers, unless it came on the stack
-		v.Pieces = x.settled(v, p.to, pointee(typ).Size(), true)
+	if !isStored && v.Argument { // it is on its way from the registers, unless it came on the stack or the call is inlined
+		v.Pieces = x.settled(v, p.to, pointee(typ).Size(), !x.Inlined() || !x.isFilled(v, p.to, pointee(typ)))
 		return !v.Escaped && covers(v.Pieces, v.Type)
 	}
 	if v.home = pinned; v.Type == nil {

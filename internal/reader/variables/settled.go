@@ -75,9 +75,11 @@ func (x *lister) lateStores(v *Variable, own machine.Cell, size int64, isEmpty b
 
 // isEarly reports whether a store that has been made should be yet to come: it is a later line's, or
 // the frame's own line's. A line that declares the variable, or heads its loop, goes on after assigning it.
+// The arguments of an inlined call are stored on its caller's line, before any of its own lines.
 func (x *lister) isEarly(v *Variable, store int) bool {
 	order := x.order(store)
-	return order > 0 || order == 0 && !x.InCall && x.Line > v.Line && !x.isInLoopHeader(v, store)
+	isPassing := v.Argument && x.fn.lineAt(x.instance, store) == 0
+	return order > 0 || order == 0 && !isPassing && !x.InCall && x.Line > v.Line && !x.isInLoopHeader(v, store)
 }
 
 // mayUseAddress reports false for an instruction that takes a slot's address for nothing, as a barrier can in a loop.
