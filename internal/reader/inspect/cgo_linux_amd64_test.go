@@ -30,3 +30,14 @@ func TestNamesOfCMeanWhatTheyDoInGoCode(t *testing.T) {
 		t.Errorf("the program's own globals include %v", generated)
 	}
 }
+
+func TestAPlainBuildKnowsItsSourceThatImportsC(t *testing.T) {
+	t.Parallel()
+	for _, build := range []string{"plain", "unoptimised"} {
+		x := startWritten(t, "cgoplain", build)
+		x.expectShown(x.frames(x.stopAt(markIn("cgoplain", "stop")))[0].Place, map[string]string{"total": "20"})
+		source := must.Get(x.Source(api.SourceRequest{File: "main.go"}))
+		equal(t, build+": the notice", source.Notice, "")
+		equal(t, build+": the file fits with a line more", source.Marks.Fit("\n"+source.Text), false)
+	}
+}

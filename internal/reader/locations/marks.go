@@ -6,6 +6,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/lazy"
+	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/reader/symbols"
 )
 
@@ -26,17 +27,28 @@ func (b *Build) marksOf(file string) (marks api.SourceMarks) {
 		return api.SourceMarks{Sum: sum}
 	}
 	for line, rows := range b.Table.Modules[b.moduleWith(file)].RowsIn(file) {
-		if slices.ContainsFunc(rows, func(r symbols.Row) bool { return r.IsStatement }) {
+		hasCode, beginsFunc := false, false
+		for _, row := range rows {
+			// The C that a file has in a comment bears that file's name too.
+			if fn := b.Table.FuncAt(row.PC); fn != nil && fn.Unit.IsGo && !places.IsCgos(fn) {
+				hasCode = hasCode || row.IsStatement
+				beginsFunc = beginsFunc || fn.Entry == row.PC && fn.DeclLine() == line && isWrittenWithFunc(fn)
+			}
+		}
+		if hasCode {
 			marks.Code = append(marks.Code, line)
 		}
-		if slices.ContainsFunc(rows, func(r symbols.Row) bool {
-			fn := b.Table.FuncAt(r.PC)
-			return fn != nil && fn.Entry == r.PC && fn.DeclLine() == line && !fn.Wrapper && !unwritten().MatchString(fn.Name)
-		}) {
+		if beginsFunc {
 			marks.Funcs = append(marks.Funcs, line)
 		}
 	}
 	slices.Sort(marks.Code)
 	slices.Sort(marks.Funcs)
 	return marks
+}
+
+// isWrittenWithFunc reports whether a function's first line is sure to have "func". In a package that
+// imports "C", a literal may be one that cgo has put around a call, to check its pointers.
+func isWrittenWithFunc(fn *symbols.Func) bool {
+	return !fn.Wrapper && !unwritten().MatchString(fn.Name) && (!places.IsLiteral(fn) || !slices.ContainsFunc(fn.Unit.Funcs(), places.IsCgos))
 }
