@@ -11,6 +11,6 @@ Found by a model tester of the clients.
 
 **Cost.** None measured: 57 lines are refused in three standard packages, against 58.
 
-**Left.** A plain build with no source on its host does not show where a statement ends, so it stops as before. `next` and `step` follow the lines as the compiler has numbered them: the operands, and then the first line.
+**Left.** A plain build with no source on its host does not show where a statement ends, so it stops as before, [with a warning](statement-stops-after-its-operands.md). `next` and `step` follow the lines as the compiler has numbered them: the operands, and then the first line.
 
 **Test.** `TestAStatementOfSeveralLinesStopsBeforeItsOperands` in internal/reader/inspect.

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -25,11 +26,14 @@ func TestAStatementOfSeveralLinesStopsBeforeItsOperands(t *testing.T) {
 		}
 	}
 	equal(t, "recorded lines", len(want), strings.Count(program.Files["main.go"], "// first"))
-	eachTrial(t, "default,debug-main,plain", program, record, nil, 1, func(r *trial) {
+	eachTrial(t, "default,debug-main,plain,unoptimised,sourceless,sourceless-unoptimised", program, record, nil, 1, func(r *trial) {
 		x, got := r.start(r.T), map[int][]string{}
+		want := maps.Clone(want)
 		for line := range want {
 			site := slices.IndexFunc(r.Sites, func(s truth.Site) bool { return s.Line == line && s.Kind != "func" })
-			if _, ok := r.arm(x, site, ""); !ok {
+			if found, err := x.Resolve(r.Sites[site].Location(r.dir), ""); strings.HasPrefix(r.build, "sourceless") && (err != nil || strings.Contains(found.Warning, lateWarning)) {
+				delete(want, line) // only the source shows where a statement ends
+			} else if _, ok := r.arm(x, site, ""); !ok {
 				r.Errorf("line %d takes no breakpoint", line)
 			}
 		}
@@ -39,4 +43,27 @@ func TestAStatementOfSeveralLinesStopsBeforeItsOperands(t *testing.T) {
 		})
 		equal(r.T, "what is left, by line", fmt.Sprint(got), fmt.Sprint(want))
 	})
+}
+
+func TestAStatementWhoseOperandPanicsIsHitOrWarnsThatItMayNotBe(t *testing.T) {
+	t.Parallel()
+	for _, build := range []string{"default", "sourceless", "sourceless-unoptimised"} {
+		x := startWritten(t, "faulting", build)
+		unwarned := map[uint32]string{}
+		for _, mark := range []string{"index", "field", "quotient", "single"} {
+			id, found := x.arm(trap.Record, markIn("faulting", mark), "")
+			if !strings.Contains(found.Warning, lateWarning) {
+				unwarned[id] = mark
+			} else if build == "default" || mark == "single" {
+				t.Errorf("%s: %s has a needless warning", build, mark)
+			}
+		}
+		x.run()
+		for _, hit := range x.fresh() {
+			delete(unwarned, hit.Breakpoint)
+		}
+		for _, mark := range unwarned {
+			t.Errorf("%s: %s ran with no hit and no warning", build, mark)
+		}
+	}
 }

@@ -77,4 +77,4 @@ func (i inferences) warning(advice string) string {
 // advice says how to have the frame's code compiled with no optimisation.
 func (f *frame) advice() string { return f.tables.places.Unoptimise(f.Func) }
 
-const lateWarning = "its host lacks the source, so the operands on the statement's later lines may have run by the time of a hit: build with `lull build`"
+const lateWarning = "its host lacks the source, so the operands on the statement's later lines may have run by the time of a hit, and a run that panics in one is missed: build with `lull build`"

@@ -250,7 +250,7 @@ func (r *trial) compile() {
 		if err = weave.Build(r.Context(), args, weave.Stdio{Err: &complaints}); err == nil {
 			annotateBinary(r.T, r.dir, r.binary)
 		}
-	case "unoptimised":
+	case "unoptimised", "sourceless-unoptimised":
 		args = append(args, "-gcflags=-N -l")
 		fallthrough
 	default:

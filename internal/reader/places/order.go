@@ -152,6 +152,24 @@ func (c lineCopy) hasEffect(i int) bool {
 	return in.IsCall && !in.IsBarrier && !in.IsCheck || in.Stores
 }
 
+// mayPanic reports whether an instruction is a check that the compiler has added, or follows a pointer that may be nil.
+func (c lineCopy) mayPanic(i int) bool {
+	in := &c.Code[i]
+	isPadding := in.OnlyMoves && in.To == machine.Cell{}
+	return len(in.Next) > 1 && slices.ContainsFunc(in.Next, c.onlyPanics) || in.Operand.Base.Kind == machine.Register && !in.Operand.IsResult && !isPadding
+}
+
+// onlyPanics reports whether an instruction leads straight to the panic of a failed check. Unoptimised code gets there by a jump.
+func (c lineCopy) onlyPanics(i int) bool {
+	last := &c.Code[c.flow.Last(c.flow.Of[i])]
+	return last.IsCheck || len(last.Next) == 1 && c.Code[c.flow.Last(c.flow.Of[last.Next[0]])].IsCheck
+}
+
+// followsLaterLines reports whether a later line may take effect, or panic, on the way to an instruction.
+func (c lineCopy) followsLaterLines(i int) bool {
+	return c.leadingTo(i, func(before int) bool { return c.lineAt(before) > c.line && (c.hasEffect(before) || c.mayPanic(before)) }) != nil
+}
+
 // changesInPlace reports whether an instruction does arithmetic on a slot, which a spill never does. A pointer may lead there.
 func (c lineCopy) changesInPlace(i int) bool {
 	return c.Code[i].To.Kind == machine.Slot && !c.Code[i].OnlyMoves

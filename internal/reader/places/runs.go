@@ -69,7 +69,7 @@ func (f Finder) atStartOfRun(fn *Function, at Site, line int, marked bool) Site 
 	trap := c.Find(at.PC)
 	at.lasting = slices.ContainsFunc(c.anchors, func(i int) bool { return lasts(&c.Code[i]) })
 	at.isInEachCopy = f.alwaysCalls(fn, at.Func, c)
-	at.MayBeLate = source.IsMissing && line != wholeCopy && slices.ContainsFunc(c.leadingTo(trap, c.hasEffect), func(i int) bool { return c.lineAt(i) > line })
+	at.MayBeLate = source.IsMissing && line != wholeCopy && c.followsLaterLines(trap)
 	switch around := c.Avoiding(c.body, trap); {
 	case mayBeLoop && !isLoop:
 		at.doubt = "may begin a loop or be in one, and its host lacks the source that would tell"
