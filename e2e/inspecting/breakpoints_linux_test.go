@@ -189,6 +189,22 @@ func TestDeathShowsTheStackAcrossServices(t *testing.T) {
 	}
 }
 
+// A breakpoint on "fatal" is in two functions of the runtime, and each of these deaths passes another.
+func TestAHitNamesThePlaceThatWasPassed(t *testing.T) {
+	t.Parallel()
+	d := start(t, plain(), plain())
+	d.arm("fatal")
+	var hits, frames []string
+	for i, death := range []string{"fatal", "thrown"} {
+		d.eachStop(d.members[i].send(death, 5), func(hit *api.Hit) {
+			top := d.frames()[0]
+			hits, frames = append(hits, fmt.Sprint(hit.Function, hit.File, hit.Line)), append(frames, fmt.Sprint(top.Function, top.File, top.Line))
+		})
+	}
+	equal(t, "different places", len(slices.Compact(slices.Clone(frames))), 2)
+	equal(t, "the hits' places", fmt.Sprint(hits), fmt.Sprint(frames))
+}
+
 // The line begins with an inlined call, whose frame the user did not ask for.
 func TestAHitKeepsItsFrameOnceItsBreakpointIsCleared(t *testing.T) {
 	t.Parallel()

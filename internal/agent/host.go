@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -86,7 +85,7 @@ func (a *host) describe(p *parked.Thread, intent hostapi.Intent, plan *hostapi.P
 		hit.File, hit.Line, hit.Function = plan.File, plan.Line, plan.Function
 	}
 	if plan != nil && m.Local != nil {
-		hit.Function = cmp.Or(plan.Functions[m.Local.ToFile(p.PC)], hit.Function)
+		hit.File, hit.Line, hit.Function = plan.At(m.Local.ToFile(p.PC))
 	}
 	if p.Marks&trap.Unsure != 0 {
 		hit.Warning = api.MayBeFreed

@@ -1,6 +1,8 @@
 package hostapi
 
 import (
+	"cmp"
+
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -69,6 +71,8 @@ type Plan struct {
 	// Functions has, by address, the function of each place that is not in Function.
 	// A literal has another name wherever the function that makes it is inlined.
 	Functions map[uint64]string `json:"functions,omitempty"`
+	// Lines has, by address, the file and line of each place that is not at File and Line, as in a second init function.
+	Lines map[uint64]SourceLine `json:"lines,omitempty"`
 	// AgentTests says that the process cannot test all of the condition.
 	AgentTests bool `json:"agent_tests,omitempty"`
 	// Tests has the rest of it, by the address of each place.
@@ -77,6 +81,18 @@ type Plan struct {
 	Sure map[uint64]*cond.Expr `json:"sure,omitempty"`
 	// Needs has what is copied for that, and for a logpoint's message, besides the frame.
 	Needs map[uint64]image.Needs `json:"needs,omitempty"`
+}
+
+// A SourceLine is a line of a source file.
+type SourceLine struct {
+	File string `json:"file"`
+	Line int    `json:"line"`
+}
+
+// At returns where one of the plan's places is in the source.
+func (p *Plan) At(pc uint64) (file string, line int, function string) {
+	at := cmp.Or(p.Lines[pc], SourceLine{p.File, p.Line})
+	return at.File, at.Line, cmp.Or(p.Functions[pc], p.Function)
 }
 
 // BuildPartBytes is the most that a BuildPart has.

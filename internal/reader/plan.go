@@ -39,7 +39,8 @@ func planOf(p *inspect.Process, goal hostapi.Goal) hostapi.Plan {
 	}
 	return hostapi.Plan{
 		File: found.File, Line: found.Line, Function: found.Function, Warning: found.Warning, Statement: found.Statement,
-		Places: found.Places, Depths: found.Depths, Functions: found.Functions, Ahead: found.Ahead, AgentTests: found.AgentTests, Tests: found.Tests, Sure: found.Sure, Needs: found.Needs,
+		Places: found.Places, Depths: found.Depths, Functions: found.Functions, Lines: found.Lines, Ahead: found.Ahead,
+		AgentTests: found.AgentTests, Tests: found.Tests, Sure: found.Sure, Needs: found.Needs,
 	}
 }
 

@@ -150,7 +150,7 @@ func (m *Member) Shown(hit trap.Hit) (depth, line int) {
 		}
 	}
 	if plan.Ahead {
-		line = plan.Line
+		_, line, _ = plan.At(m.Local.ToFile(hit.PC))
 	}
 	return plan.Depths[m.Local.ToFile(hit.PC)], line
 }

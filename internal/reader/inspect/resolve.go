@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/inject/trap/cond"
@@ -38,6 +39,8 @@ type Location struct {
 	Depths map[uint64]int
 	// Functions has, by address, the function of each place that is not in Function.
 	Functions map[uint64]string
+	// Lines has, by address, the file and line of each place that is not at File and Line.
+	Lines map[uint64]hostapi.SourceLine
 
 	// Tests has, for the address of each place, the part of the condition that Test evaluates.
 	Tests map[uint64]string
@@ -92,7 +95,7 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 	sites := placed.Sites
 	first := sites[0].Call
 	found := &Location{File: first.File, Line: first.Line, Function: symbols.DisplayName(first.Func.Name), Tests: map[uint64]string{}, Sure: map[uint64]*cond.Expr{}, Needs: map[uint64]image.Needs{}, Depths: map[uint64]int{}, Functions: map[uint64]string{}}
-	found.Statement, found.Note = placed.Statement, placed.Note
+	found.Statement, found.Note, found.Lines = placed.Statement, placed.Note, map[uint64]hostapi.SourceLine{}
 	hasComputedKey := false
 	var inferred inferences
 	for i, site := range sites {
@@ -107,6 +110,9 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 		found.Depths[place.PC] = site.Depth
 		if name := symbols.DisplayName(site.Func.Name); name != found.Function {
 			found.Functions[place.PC] = name
+		}
+		if site.File != found.File || site.Line != found.Line {
+			found.Lines[place.PC] = hostapi.SourceLine{File: site.File, Line: site.Line}
 		}
 		if condition != "" {
 			compiled, err := p.conditionAt(s, site, condition)
