@@ -20,10 +20,11 @@ func TestCopiesHaveTheValuesThatSetMade(t *testing.T) {
 	stop := u.Wait().ID
 	long := strings.Repeat("road", 1000)
 	for _, assignment := range []string{
-		`start.Name = "zed"`, `start.Miles = []int{41, 42}`, `main.errLost = errors.New("closed")`, fmt.Sprintf("start.Next.Name = %q", long),
+		`start.Name = "zed"`, `start.Miles[1] = 42`, `main.errLost = errors.New("closed")`, fmt.Sprintf("start.Next.Name = %q", long),
 	} {
 		u.Do("set", assignment)
 	}
+	u.Refused("a new object in the service's heap", "set", "start.Miles = []int{1, 2}")
 	read := func(hit string, more ...string) (values []string) {
 		for _, expr := range append([]string{"start.Name", "start.Miles[1]", "start.Next.Name[:8]"}, more...) {
 			values = append(values, u.Print(expr, "--hit", hit))

@@ -14,4 +14,4 @@ Found by a model tester of [the fix for dependencies](set-slice-kills-service.md
 
 The tester also met two refusals of harmless slices: of all, if generic code calls `SetFinalizer`, and of over 64 bytes, if a dependency signs with Ed25519. They stay, since neither can be proven harmless.
 
-**Test.** `TestANewSliceIsRefusedIfADependencyMayTrackIt` in internal/reader/inspect.
+**Since.** [Every new slice is refused](set-slice-kills-service.md), and this search is gone.

@@ -10,4 +10,4 @@ Found by a model tester of values, expressions and steps.
 
 **Cost.** None.
 
-**Test.** `TestTheReferencePagesExamples` in e2e/manual.
+**Since.** [Every new slice is refused](set-slice-kills-service.md), since no such search can be complete.

@@ -6,17 +6,12 @@ Found by a model tester of values, expressions and steps.
 
 **Cause.** New data is outside the heap, and the runtime rejects such pointers.
 
-**Fix.** The reader finds every call of `AddCleanup`, `weak.Make` and `SetFinalizer` outside the standard library, and the type that it is for. A new slice of such elements is refused.
-So are bytes that may be an Ed25519 key, to which signing adds a weak pointer: 64 of them, or more if the program calls `Sign` itself.
+**Fix.** `set` refuses every new slice that has elements, and every pointer to new data but the error of `errors.New`. An empty slice points to the runtime's `zerobase`, as one that Go makes does.
 
 **Tried.** Refusing whenever those functions are linked: [the standard library uses them](set-refuses-new-bytes.md) in nearly every program.
-Going by the program's own calls and by types of the form `func(*T)` missed dependencies, and finalizers that take an interface or have results.
+Then the reader found every call of `AddCleanup`, `weak.Make` and `SetFinalizer` outside the standard library, and refused slices of the types that those were for. That needed more rules for
+[a function's value](set-misjudges-finalizers.md), for interfaces, for generic code and for Ed25519 keys, and it could never see a cast through `unsafe`. It is deleted, with the search of machine code that only it used: about 240 lines, and 120 of tests.
 
-**Cost.** New slices of those types are refused in such programs. If a finalizer's object is an interface's value, or of a generic type, every new slice is. The first new slice searches the build's code once.
+**Cost.** `set b = []byte("x")` is refused in every program. Strings and errors [are still new data](set-string-kills-service.md).
 
-**Left.** Only types are followed, so a cast through `unsafe` is not foreseen. Nor is a key that is cut from a longer slice and signs only through an interface.
-To refuse those too would take every new slice from any program that tracks anything, and all over 64 bytes from any with TLS.
-A fix for both would have the runtime take new data for a global, by a module of lull's own. That was not tried.
-
-**Tests.** `TestASetDoesWhatGoWouldOrIsRefused` and `TestANewSliceIsRefusedIfADependencyMayTrackIt` in internal/reader/inspect.
-`TestANewSliceIsRefusedIfItIsTrackedAsAnotherType` is expected to fail.
+**Tests.** `TestASetDoesWhatGoWouldOrIsRefused` in internal/reader/inspect has slices with cleanups, finalizers and weak pointers, also through a cast, and an empty one.

@@ -10,4 +10,6 @@ Found by a model tester of values, expressions and steps.
 
 **Cost.** A value whose smaller slice comes before the larger is refused.
 
+**Since.** [Every new slice is refused](set-slice-kills-service.md), so only data that cannot change is copied.
+
 **Test.** `TestASetDoesWhatGoWouldOrIsRefused` in internal/reader/inspect.

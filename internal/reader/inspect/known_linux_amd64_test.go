@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
@@ -41,19 +40,17 @@ func TestAConditionFindsAHugeKeyInALargeMap(t *testing.T) {
 	knownbug.Expect(t, "computed-key-not-captured", showed)
 }
 
-func TestANewSliceIsRefusedIfItIsTrackedAsAnotherType(t *testing.T) {
+func TestANewStringIsRefusedIfItsBytesAreTracked(t *testing.T) {
 	t.Parallel()
-	pool := strings.NewReplacer("STATEMENTS", "weak.Make((*int16)(unsafe.Pointer(&Bytes[0])))", `"weak"`, `"weak"; "unsafe"`).Replace(trackingPool)
-	r := &trial{T: t, build: "plain", dir: t.TempDir()}
-	must.Succeed(t, withDependency(trackedMain, "pool", pool).Write(r.dir))
-	r.compile()
-	x := r.start(t)
-	x.stopAt("main.pause")
-	var showed error
-	if _, err := x.PlanSet(api.Place{}, "pool.Bytes", `[]byte("new")`); err == nil {
-		showed = errors.New("bytes that will get a weak pointer may be put outside the heap")
-	} else {
-		wantError(t, err, "weak pointers")
+	x := startWritten(t, "sets", "default")
+	hit := x.stopAt(markIn("sets", "interned"), "interned")
+	if _, err := x.Set(x.frames(hit)[0].Place, "name", `"new"`); err != nil {
+		wantError(t, err, "heap")
 	}
-	knownbug.Expect(t, "set-slice-kills-service", showed)
+	x.release(hit)
+	var showed error
+	if _, lives := <-x.out; !lives {
+		showed = errors.New("the program died as it made a weak pointer to a new string's bytes")
+	}
+	knownbug.Expect(t, "set-string-kills-service", showed)
 }

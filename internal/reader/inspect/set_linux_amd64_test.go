@@ -52,7 +52,9 @@ var assignables = []assignable{
 		"nil:nil", "$.n", "fresh.n", "fresh.nodes[1]", "$.pair[0]", stackPointer + ":&stackNode", newObject + ":&node{1, -2, `new`}",
 	}},
 	{"pointers", []string{"$.p"}, []string{"&w.i", "&g.i", "fresh.p", "&fresh.i", stackPointer + ":&onStack"}},
-	{"slices", []string{"$.bytes"}, []string{"nil:nil", "fresh.bytes[1:]", "$.bytes", `[]byte("new")`, "[]byte{1, 2, 3}", "[]byte{}", stackPointer + ":stackBytes"}},
+	{"slices", []string{"$.bytes"}, []string{
+		"nil:nil", "fresh.bytes[1:]", "$.bytes", newObject + `:[]byte("new")`, newObject + ":[]byte{1, 2, 3}", "[]byte{}", stackPointer + ":stackBytes",
+	}},
 	{"slices", []string{"$.nodes"}, []string{"nil:nil", "fresh.nodes", "fresh.pair[:]", "$.nodes", newObject + ":[]*node{fresh.n}"}},
 	{"slices", []string{"$.records"}, []string{"nil:nil", "fresh.records", "$.records"}},
 	{"maps", []string{"$.m"}, []string{"fresh.m", "$.m"}},

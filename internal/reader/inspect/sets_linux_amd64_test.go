@@ -11,22 +11,26 @@ import (
 func TestASetDoesWhatGoWouldOrIsRefused(t *testing.T) {
 	t.Parallel()
 	const sharesBytes = "a string's too"
+	const allocates = "a new object in the service's heap"
 	for build, cases := range map[string][]struct{ function, statements, refusal, result string }{
 		"default": {
 			{"initial", "data[0] = 'X'", sharesBytes, "aaa"},
 			{"initial", "l.body[0] = 'X'", sharesBytes, "aaa"},
-			{"initial", `data = []byte("X")`, "", "aaX"},
+			{"initial", "data = scratch", "", "aa."},
 			{"overwrite", "into = from", sharesBytes, "y."},
 			{"global", "main.limit = 100", "just read", "7"},
 			{"framed", "t.size = 100", "just read", "7"},
 			{"unread", "t.size = 100", "", "97"},
 			{"unread", "main.limit = 100", "", "7"},
 			{"collected", `err = errors.New("new"); err.s = cause`, "", strings.Repeat("late", 6)},
-			{"aliased", "f = newFrame(0, 1)", "", "[0 7 0]"},
-			{"aliased", "f = newFrame(1, 0)", "share some", "[7 0 0]"},
-			{"tracked", "cleaned = []int16{1}", "cleanups", "true"},
-			{"tracked", "finalized = []int32{1}", "finalizers", "true"},
-			{"tracked", "watched = []float32{1}", "weak pointers", "true"},
+			{"aliased", "f = newFrame(0, 1)", allocates, "[7 0 0]"},
+			{"aliased", "f = newFrame(1, 0)", allocates, "[7 0 0]"},
+			{"tracked", `disguised = []byte("new")`, allocates, "true"},
+			{"tracked", "number = newNumber()", allocates, "true"},
+			{"emptied", "items = []int{}", "", "0 false"},
+			{"tracked", "cleaned = []int16{1}", allocates, "true"},
+			{"tracked", "finalized = []int32{1}", allocates, "true"},
+			{"tracked", "watched = []float32{1}", allocates, "true"},
 		},
 		"debug-main": {
 			{"turns", "chosen = &each", "may outlive", "1"},
@@ -42,7 +46,7 @@ func TestASetDoesWhatGoWouldOrIsRefused(t *testing.T) {
 		"unoptimised": {
 			{"initial", "data[0] = 'X'", sharesBytes, "aaa"},
 			{"initial", "data = data[1:]", "", "aaa"},
-			{"initial", `data = []byte("X")`, "", "aaX"},
+			{"initial", "data = scratch", "", "aa."},
 			{"overwrite", "into = from", sharesBytes, "y."},
 			{"overwrite", "into[1] = '!'", "", "y!"},
 		},

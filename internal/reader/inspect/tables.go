@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"sync"
 
 	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/base/memo"
@@ -33,7 +32,6 @@ type tables struct {
 	variables *variables.Finder
 	names     names
 	shown     values.Types
-	trackers  func() trackers
 	stackMaps memo.Map[uint64, *stackMap] // see stackMapAt
 	roots     memo.Map[*symbols.Unit, map[uint64][]image.Root]
 	resolved  memo.Map[resolveKey, *Location]
@@ -66,7 +64,6 @@ func loadTables(exe *memory.File) (s *tables, err error) {
 	s.locations = locations.NewBuild(s.places, exe)
 	s.variables = variables.NewFinder(s.table, s.places.Machine)
 	s.steps = step.NewBuild(s.places, s.layout)
-	s.trackers = sync.OnceValue(s.findTrackers)
 	s.resolved.Limit = maxResolved
 	return s, nil
 }

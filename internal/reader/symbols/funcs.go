@@ -2,12 +2,8 @@ package symbols
 
 import (
 	"debug/dwarf"
-	"debug/elf"
-	"encoding/binary"
-	"runtime"
 	"slices"
 	"sort"
-	"strings"
 	"sync/atomic"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
@@ -143,21 +139,3 @@ func (f *Func) File() string {
 
 // Package returns the import path in the function's name.
 func (f *Func) Package() string { return PackageOf(f.Name) }
-
-// MayBeValue reports whether a compiled function's address is in its module's data, as it is if the program makes a value of
-// the function, or exports it to plugins. That does not hold for a literal that captures variables.
-func (f *Func) MayBeValue() bool {
-	m := f.Unit.Module
-	defer runtime.KeepAlive(m)
-	for _, section := range m.headers.Sections { // the loader's relocations are among them
-		if section.Flags&(elf.SHF_ALLOC|elf.SHF_EXECINSTR) != elf.SHF_ALLOC || strings.HasSuffix(section.Name, ".gopclntab") {
-			continue
-		}
-		for data := m.view(section.Addr, section.Size); len(data) >= wordSize; data = data[wordSize:] {
-			if binary.LittleEndian.Uint64(data) == f.Entry-m.Bias {
-				return true
-			}
-		}
-	}
-	return false
-}

@@ -11,9 +11,9 @@ import (
 	"lull.example/lull/internal/target"
 )
 
-// No code runs in the process, so nothing can be put in its heap. New data goes outside
-// it, where the collector never looks. That is safe only for what will never point
-// into the heap: data with no pointers, and data that cannot be changed.
+// No code runs in the process, so nothing can be put in its heap. New data goes outside it, where the collector never looks,
+// and where the runtime refuses finalizers, cleanups and weak pointers by ending the program. So only data whose address
+// a program has no use for may be new: a string's bytes, a value in an interface, and the error of errors.New.
 
 // A Region is the kind of memory that an address is in.
 type Region int
@@ -33,8 +33,6 @@ type Space interface {
 	Outlives(variable, other uint64) bool
 	// IsInBinary reports whether an address is that of a global or a constant.
 	IsInBinary(addr uint64) bool
-	// MayBeTracked reports whether the program may give a value of a type, or a part of one, a finalizer, a cleanup or a weak pointer.
-	MayBeTracked(typ types.Type) bool
 	// MayBeString reports whether some bytes of a slice may also be those of a string.
 	MayBeString(addr, size uint64) bool
 }
@@ -58,20 +56,17 @@ type Assignment struct {
 
 // A keptCopy says at which offset of Kept a value has been put.
 type keptCopy struct {
-	of      expr.Value
-	start   uint64
-	isFixed bool
+	of    expr.Value
+	start uint64
 }
 
 // ErrMayBeString refuses an assignment that might change a string, or let the program do so.
-var ErrMayBeString = errors.New("the compiler may have let those bytes be a string's too: assign a new slice")
+var ErrMayBeString = errors.New("the compiler may have let those bytes be a string's too: assign a slice that is in the heap or in a global")
 
 var (
 	errAllocates = errors.New("that needs a new object in the service's heap, and lull runs no code there: use one that the service has")
 	errEscapes   = errors.New("the value points into a goroutine's stack, which the variable may outlive")
 	errFreed     = errors.New("the value points to memory that has been freed")
-	errTracked   = errors.New("the service adds finalizers, cleanups or weak pointers to such data, which must then be in its heap: use a value that the service has")
-	errOverlaps  = errors.New("parts of the new value share some of their memory: use a value that the service has")
 	errTooLarge  = fmt.Errorf("a new value may have at most %d bytes", MaxNew)
 )
 
@@ -190,15 +185,15 @@ func (a *Assignment) box(out *target.Bytes, at uint64, v expr.Value) error {
 // pointer leaves the word that is in out as it is, points it at a copy, or refuses it.
 func (a *Assignment) pointer(out *target.Bytes, at uint64, inner expr.Value, fixed bool) error {
 	if expr.IsTemporary(inner.Addr) {
-		// The program might give a struct a finalizer, which only the heap's objects can have.
 		switch {
 		case fixed:
-		case inner.Type == nil || hasPointers(inner) || is[*types.Struct](inner.Type):
-			return errAllocates
-		case a.space.MayBeTracked(inner.Type):
-			return errTracked
+			return a.keep(out, at, inner)
+		case inner.Type != nil && inner.Size() == 0: // Go gives all such objects one address
+			base, err := inner.Image.Global("runtime.zerobase")
+			binary.LittleEndian.PutUint64(out.Data[at:], base.Addr)
+			return err
 		}
-		return a.keep(out, at, inner, fixed)
+		return errAllocates
 	}
 	if !fixed && inner.Type != nil && a.space.MayBeString(inner.Addr, inner.Size()) && !a.isResliced(inner) {
 		return ErrMayBeString
@@ -212,7 +207,7 @@ func (a *Assignment) pointer(out *target.Bytes, at uint64, inner expr.Value, fix
 		a.Shaded = append(a.Shaded, inner.Addr)
 		return nil
 	case fixed:
-		return a.keep(out, at, inner, fixed)
+		return a.keep(out, at, inner)
 	case region == Heap:
 		return errAllocates
 	case out == &a.Value && a.staysOnStack(at, inner):
@@ -250,24 +245,20 @@ func encloses(whole, part expr.Value) bool {
 	return whole.Addr <= part.Addr && part.Addr+part.Size() <= whole.Addr+whole.Size()
 }
 
-// keep points a word at a copy of a value. Pointers into one object lead to one copy.
-func (a *Assignment) keep(out *target.Bytes, at uint64, v expr.Value, fixed bool) error {
+// keep points a word at a copy of a value that never changes. Pointers into one object lead to one copy.
+func (a *Assignment) keep(out *target.Bytes, at uint64, v expr.Value) error {
 	link := func(offset uint64) {
 		binary.LittleEndian.PutUint64(out.Data[at:], offset)
 		out.Links = append(out.Links, at)
 	}
 	for _, c := range a.copies {
-		switch overlaps := c.of.Addr < v.Addr+v.Size() && v.Addr < c.of.Addr+c.of.Size(); {
-		case !overlaps || c.isFixed != fixed:
-		case encloses(c.of, v):
+		if encloses(c.of, v) {
 			link(c.start + v.Addr - c.of.Addr)
 			return nil
-		case !fixed:
-			return errOverlaps
 		}
 	}
 	start := uint64(len(a.Kept.Data))
-	a.copies = append(a.copies, keptCopy{v, start, fixed})
+	a.copies = append(a.copies, keptCopy{v, start})
 	if v.Size() > MaxNew-start {
 		return errTooLarge
 	}

@@ -148,7 +148,7 @@ func play(round, side, statement int, stop bool) (before world, after string) { 
 	// @statements
 	default:
 	}
-	if len(w.bytes) > 0 { // a new slice can be written
+	if len(w.bytes) > 0 { // an assigned slice can be written
 		w.bytes[0] = same(w.bytes[0])
 	}
 	if len(stackText)+len(stackBytes)+stackNode.id != 8+onStack {
