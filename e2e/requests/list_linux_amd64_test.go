@@ -38,14 +38,14 @@ func TestEachRequestIsListedWhereItWaits(t *testing.T) {
 	if len(mine) != 1 {
 		t.Fatalf("ada has %+v", mine)
 	}
-	if r := mine[0]; r.ID != deep.ID || r.Tag != "ada" || r.Trace != trace || r.Function != "main.stuck" || r.State != "sync.Mutex.Lock" || r.WaitsFor != "" ||
+	if r := mine[0]; r.ID != deep.ID || r.Tag != "ada" || r.Trace != trace || r.Function != "main.stuck" || r.State != "sync.Mutex.Lock" || r.WaitsFor+r.MayWaitFor != "" ||
 		!slices.Equal(r.Through, []string{"front", "middle", "back"}) || r.AgeMS < least.Milliseconds()-1 || r.AgeMS > time.Since(sent).Milliseconds()+1 {
 		t.Errorf("her request, between %v and %v old, is %+v", least, time.Since(sent), r)
 	}
 	if got := ids(o.list("--group", "back")); !slices.Equal(got, []string{deep.ID}) {
 		t.Errorf("the last group serves %v, want only %s", got, deep.ID)
 	}
-	if all := o.list(); all.Requests[0].ID != deep.ID || len(all.Cycles)+len(all.Unlisted) > 0 || len(o.list("--older", "1h").Requests) > 0 {
+	if all := o.list(); all.Requests[0].ID != deep.ID || len(all.PossibleCycles)+len(all.Unlisted) > 0 || len(o.list("--older", "1h").Requests) > 0 {
 		t.Errorf("the list is %+v, want the oldest first, none an hour old, and no remark", all)
 	}
 	none := o.Admin.Do("requests", "--older", "1h", "--json")
@@ -75,10 +75,10 @@ func TestCyclesOfLocksAreNamed(t *testing.T) {
 			var list api.RequestList
 			rig.Until(t, "each lock's holder is named", func() bool {
 				list = o.list()
-				return !slices.ContainsFunc(list.Requests, func(r api.Request) bool { return r.WaitsFor != want[r.ID] })
+				return !slices.ContainsFunc(list.Requests, func(r api.Request) bool { return r.MayWaitFor != want[r.ID] })
 			})
-			if members := slices.Concat(list.Cycles...); len(list.Cycles) != 3 || len(members) != 4 || slices.Contains(members, behind.ID) {
-				t.Errorf("the cycles are %v, among %+v", list.Cycles, list.Requests)
+			if members := slices.Concat(list.PossibleCycles...); len(list.PossibleCycles) != 3 || len(members) != 4 || slices.Contains(members, behind.ID) {
+				t.Errorf("the cycles are %v, among %+v", list.PossibleCycles, list.Requests)
 			}
 		})
 	}

@@ -1,7 +1,6 @@
 package requests
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,10 +8,9 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 )
 
-func TestOnlyProvenCyclesAreDeadlocks(t *testing.T) {
+func TestEachCycleIsFoundAndOnlyProvenHoldersAreCertain(t *testing.T) {
 	o := threeDesks(t)
 	for i, name := range []string{"linger", "browse", "post", "reread", "interrupt", "hand", "lend/via/via/borrow"} {
 		o.send("/" + name + "/")
@@ -38,13 +36,14 @@ func TestOnlyProvenCyclesAreDeadlocks(t *testing.T) {
 		slices.Sort(spelt)
 		return spelt
 	}
-	if got, want := fmt.Sprint(spell(list.Cycles), spell(list.PossibleCycles)), "[browse+post interrupt+reread] [hand lend]"; got != want {
+	if got, want := fmt.Sprint(spell(list.Cycles), spell(list.PossibleCycles)), "[] [browse+post hand interrupt+reread lend]"; got != want {
 		t.Errorf("the proven and the possible cycles are %s, want %s", got, want)
 	}
 	for _, r := range list.Requests {
-		want := map[string]string{"browse": "post", "post": "browse", "reread": "interrupt", "interrupt": "reread", "hand": "hand"}[names[r.ID]]
-		if names[r.WaitsFor] != want {
-			t.Errorf("%s is said to wait for %q, want %q", names[r.ID], names[r.WaitsFor], want)
+		proven := map[string]string{"reread": "interrupt"}[names[r.ID]] // a writer that waits for readers
+		possible := map[string]string{"browse": "post", "post": "browse", "interrupt": "reread", "hand": "hand", "lend": "lend"}[names[r.ID]]
+		if names[r.WaitsFor] != proven || names[r.MayWaitFor] != possible {
+			t.Errorf("%s waits for %q and may wait for %q, want %q and %q", names[r.ID], names[r.WaitsFor], names[r.MayWaitFor], proven, possible)
 		}
 	}
 }
@@ -60,16 +59,10 @@ func cycleOf(t *testing.T, route string) (list api.RequestList) {
 	return list
 }
 
-func TestALockThatAnotherPackageLetGoIsNoDeadlock(t *testing.T) {
-	if list := cycleOf(t, "sublet"); len(list.Cycles) > 0 || list.Requests[0].WaitsFor != "" {
-		t.Errorf("a request is said to hold the lock that it has let go of: %+v", list)
+func TestALockThatWasLetGoIsNoDeadlock(t *testing.T) {
+	for way, route := range map[string]string{"by another package": "sublet", "through an interface": "lease"} {
+		if list := cycleOf(t, route); len(list.Cycles) > 0 || list.Requests[0].WaitsFor != "" {
+			t.Errorf("a request is said to hold the lock that was let go %s: %+v", way, list)
+		}
 	}
-}
-
-func TestALockThatWasLetGoThroughAnInterfaceIsNoDeadlock(t *testing.T) {
-	var showed error
-	if len(cycleOf(t, "lease").Cycles) > 0 {
-		showed = errors.New("a request is said to wait for itself, though it has let go of the lock")
-	}
-	knownbug.Expect(t, "requests-names-holder-that-unlocked", showed)
 }

@@ -14,9 +14,9 @@ type RequestsRequest struct {
 // A RequestList has requests in flight, the oldest first.
 type RequestList struct {
 	Requests []Request `json:"requests"`
-	// Cycles has the ids of each set of requests that are proven to wait for each other's locks. Each waits for the next.
+	// Cycles is for proven deadlocks. It is always empty, since Go's locks do not record their holders.
 	Cycles [][]string `json:"cycles"`
-	// PossibleCycles are like those, but rest on a guess at who holds a lock, or at what a handler waits for.
+	// PossibleCycles has the ids of each set of requests that may wait for each other's locks. Each may wait for the next.
 	PossibleCycles [][]string `json:"possible_cycles,omitempty"`
 	// Unlisted names the hosts and processes whose requests are missing, and says why.
 	Unlisted []Unlisted `json:"unlisted"`
@@ -52,9 +52,9 @@ type Request struct {
 	Line     int    `json:"line"`
 	// Unproven says that the request only started this goroutine, or one on the way to it.
 	Unproven bool `json:"unproven,omitempty"`
-	// WaitsFor is the id of the request that is proven to hold the lock which it waits for.
+	// WaitsFor is the id of the request that is proven to hold the lock which it waits for: a writer that waits for that lock's readers.
 	WaitsFor string `json:"waits_for,omitempty"`
-	// MayWaitFor is set in its place if that request may have let go of the lock for a while.
+	// MayWaitFor is set in its place for a request that has deferred the unlock, and so holds the lock unless it has let go for a while.
 	MayWaitFor string `json:"may_wait_for,omitempty"`
 }
 

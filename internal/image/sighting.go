@@ -12,11 +12,9 @@ type Sighting struct {
 	Calls []uint64 `json:"calls,omitempty"`
 	// Wants is the address of the lock that it waits for, or zero.
 	Wants uint64 `json:"wants,omitempty"`
-	// Holds has the locks whose Unlock it has deferred, and Shares those whose RUnlock it has.
+	// Holds has the locks whose Unlock it has deferred, and Shares those whose RUnlock it has. It may have let go of any for a while.
 	Holds  []uint64 `json:"holds,omitempty"`
 	Shares []uint64 `json:"shares,omitempty"`
-	// Doubted has those among them that it may have let go of for a while.
-	Doubted []uint64 `json:"doubted,omitempty"`
 }
 
 // States of a goroutine that waits for a lock.

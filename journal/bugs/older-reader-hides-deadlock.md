@@ -10,4 +10,4 @@ Found by a model tester of the clients.
 
 **Cost.** None.
 
-**Test.** `TestOnlyProvenCyclesAreDeadlocks` in e2e/requests.
+**Test.** `TestEachCycleIsFoundAndOnlyProvenHoldersAreCertain` in e2e/requests.

@@ -10,4 +10,4 @@ Found by a model tester of the clients.
 
 **Cost.** A real deadlock through a channel is only called possible.
 
-**Test.** `TestOnlyProvenCyclesAreDeadlocks` in e2e/requests.
+**Test.** `TestEachCycleIsFoundAndOnlyProvenHoldersAreCertain` in e2e/requests.

@@ -14,41 +14,32 @@ type lock struct {
 	addr    uint64
 }
 
-// A holder is a request that has a lock.
+// A holder is a request that has a lock, or may have.
 type holder struct {
 	request int
-	// isSure is false if it may have let go of the lock for a while.
+	// isSure is true only of a writer that waits for a lock's readers, since it keeps out all others meanwhile. A deferred
+	// unlock proves nothing: any code that has run since may have let go of the lock, and Go's locks keep no record of that.
 	isSure bool
-	// isHeldUp says that the goroutine with the lock gets no further until the request's innermost one does.
-	isHeldUp bool
+	// isWaiter says that the goroutine which deferred the unlock is itself waiting for that lock.
+	isWaiter bool
 }
 
-// isAwaited reports whether a stage's handler is known to wait for its worker. One in a select or a receive may wait for anything.
-func (s stage) isAwaited() bool {
-	return s.worker == s.handler() || s.worker.Joined || !s.worker.Unproven && s.handler().State == "sync.WaitGroup.Wait"
-}
-
-func (p path) isAwaited() bool {
-	return !slices.ContainsFunc(p, func(s stage) bool { return !s.isAwaited() })
-}
-
-// heldLocks returns who has each lock, for writing and for reading.
+// heldLocks returns who may have each lock, for writing and for reading.
 func heldLocks(paths []path) (writers, readers map[lock][]holder) {
 	writers, readers = map[lock][]holder{}, map[lock][]holder{}
 	for i, p := range paths {
-		for depth, s := range p {
+		for _, s := range p {
 			for _, worker := range slices.Compact([]*hostapi.FlightWorker{s.handler(), s.worker}) {
-				isHeldUp := (worker == s.worker || s.isAwaited()) && p[depth+1:].isAwaited()
-				add := func(to map[lock][]holder, addrs ...uint64) {
+				add := func(to map[lock][]holder, isSure bool, addrs ...uint64) {
 					for _, addr := range addrs {
 						held := lock{s.ID.Incarnation, addr}
-						to[held] = append(to[held], holder{i, !slices.Contains(worker.Doubted, addr), isHeldUp})
+						to[held] = append(to[held], holder{request: i, isSure: isSure, isWaiter: addr == worker.Wants})
 					}
 				}
-				add(writers, worker.Holds...)
-				add(readers, worker.Shares...)
-				if worker.State == image.AwaitsReaders { // it already keeps out other writers, and new readers
-					add(writers, worker.Wants)
+				add(writers, false, worker.Holds...)
+				add(readers, false, worker.Shares...)
+				if worker.State == image.AwaitsReaders {
+					add(writers, true, worker.Wants)
 				}
 			}
 		}
@@ -56,17 +47,23 @@ func heldLocks(paths []path) (writers, readers map[lock][]holder) {
 	return writers, readers
 }
 
-// holdersOf returns, for each request, those that hold the lock which it waits for. Processes are
+// likeliest narrows down those that may have a lock for writing. Only one has it, so the others have let go for a while.
+func likeliest(writers []holder) []holder {
+	if sure := slices.IndexFunc(writers, func(h holder) bool { return h.isSure }); sure >= 0 {
+		return writers[sure : sure+1]
+	}
+	if others := slices.DeleteFunc(slices.Clone(writers), func(h holder) bool { return h.isWaiter }); len(others) > 0 || len(writers) > 1 {
+		return others // those that wait are taking it back
+	}
+	return writers
+}
+
+// holdersOf returns, for each request, those that may hold the lock which it waits for. Processes are
 // read at different moments, so a wait counts only if it is older than the whole reading.
 func holdersOf(paths []path, reading time.Duration) [][]holder {
 	writers, readers := heldLocks(paths)
 	for held, all := range writers {
-		if len(all) > 1 { // so all but one have let go for a while
-			all = slices.DeleteFunc(all, func(h holder) bool { return !h.isSure })
-		}
-		if writers[held] = all; len(all) != 1 {
-			delete(writers, held)
-		}
+		writers[held] = likeliest(all)
 	}
 	holders := make([][]holder, len(paths))
 	for i, p := range paths {
@@ -92,13 +89,9 @@ type waits struct {
 }
 
 // cyclesOf takes the result of holdersOf. In each cycle a request waits for the next, and the last for the first. No request is in two.
-func cyclesOf(holders [][]holder) (w waits, proven, possible [][]int) {
+// No cycle is proven: a sure holder waits for readers, of whom none is sure.
+func cyclesOf(holders [][]holder) (w waits, cycles [][]int) {
 	w = waits{holders, map[int]holder{}}
-	proven = w.takeCycles(func(h holder) bool { return h.isSure && h.isHeldUp })
-	return w, proven, w.takeCycles(func(holder) bool { return true })
-}
-
-func (w waits) takeCycles(follows func(holder) bool) (cycles [][]int) {
 	isSeen, taken := make([]bool, len(w.holders)), make([]holder, len(w.holders))
 	isInCycle := func(request int) bool { _, found := w.inCycle[request]; return found }
 	var visit func(walk []int, at int)
@@ -114,7 +107,7 @@ func (w waits) takeCycles(follows func(holder) bool) (cycles [][]int) {
 		}
 		isSeen[at] = true
 		for _, next := range w.holders[at] {
-			if taken[at] = next; follows(next) && !isInCycle(at) {
+			if taken[at] = next; !isInCycle(at) {
 				visit(append(walk, at), next.request)
 			}
 		}
@@ -122,7 +115,7 @@ func (w waits) takeCycles(follows func(holder) bool) (cycles [][]int) {
 	for first := range w.holders {
 		visit(nil, first)
 	}
-	return cycles
+	return w, cycles
 }
 
 // holderFor picks the one to name, of those that a request waits for.
@@ -131,5 +124,5 @@ func (w waits) holderFor(request int) (holder, bool) {
 	if next, found := w.inCycle[request]; found || len(all) == 0 {
 		return next, found
 	}
-	return all[max(slices.IndexFunc(all, func(h holder) bool { return h.isSure }), 0)], true
+	return all[0], true
 }

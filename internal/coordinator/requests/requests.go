@@ -62,7 +62,7 @@ func (c *Service) GetRequests(ctx context.Context, request api.RequestsRequest) 
 		paths[i] = root.descend()
 	}
 	list := api.RequestList{Requests: []api.Request{}, Cycles: [][]string{}, Unlisted: append([]api.Unlisted{}, found.unlisted...)}
-	waits, proven, possible := cyclesOf(holdersOf(paths, found.took))
+	waits, cycles := cyclesOf(holdersOf(paths, found.took))
 	var innermost []stage
 	for i, p := range paths {
 		if !isWanted(found.roots[i]) {
@@ -76,8 +76,7 @@ func (c *Service) GetRequests(ctx context.Context, request api.RequestsRequest) 
 		}
 		list.Requests, innermost = append(list.Requests, described), append(innermost, p.innermost())
 	}
-	list.Cycles = append(list.Cycles, found.namesIn(proven, isWanted)...)
-	list.PossibleCycles = found.namesIn(possible, isWanted)
+	list.PossibleCycles = found.namesIn(cycles, isWanted)
 	c.addPlaces(ctx, &list, innermost)
 	return list, ctx.Err()
 }

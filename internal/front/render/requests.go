@@ -36,9 +36,6 @@ func (p *Printer) Requests(list api.RequestList, all bool) {
 		}
 	}
 	p.idleStreams(streams)
-	for _, cycle := range list.Cycles {
-		p.Warnf("Deadlock: %s.", cycleText(cycle))
-	}
 	for _, cycle := range list.PossibleCycles {
 		p.Warnf("Possible deadlock, not proven: %s.", cycleText(cycle))
 	}
@@ -53,7 +50,7 @@ func (p *Printer) Requests(list api.RequestList, all bool) {
 
 func cycleText(ids []string) string {
 	if len(ids) == 1 {
-		return ids[0] + " waits for a lock that it holds itself"
+		return ids[0] + " waits for a lock that it may hold itself"
 	}
 	return fmt.Sprintf("%s waits for %s, which waits for %[1]s", ids[0], strings.Join(ids[1:], ", which waits for "))
 }

@@ -13,8 +13,8 @@ func TestLikeRequestsAreMerged(t *testing.T) {
 			{ID: "w", AgeMS: 900_000, Operation: "/etcd/Watch", Stream: true, State: "select"},
 			{ID: "p", AgeMS: 61_500, Operation: "GET /poll\x1b", Through: []string{"shop"}, Process: "shop-1", State: "select", Function: "main.poll", File: "/a/shop/poll.go", Line: 3, Tag: "ada"},
 		},
-		Cycles:   [][]string{{"a", "b"}},
-		Unlisted: []api.Unlisted{{Host: "h2", Why: "it does not answer"}, {Host: "h3", Why: "it does not answer"}},
+		PossibleCycles: [][]string{{"a", "b"}},
+		Unlisted:       []api.Unlisted{{Host: "h2", Why: "it does not answer"}, {Host: "h3", Why: "it does not answer"}},
 	}
 	for i, id := range []string{"a", "b", "c", "d", "e"} {
 		list.Requests = append(list.Requests, api.Request{
@@ -32,7 +32,7 @@ func TestLikeRequestsAreMerged(t *testing.T) {
     main.poll  shop/poll.go:3
     p  1m1s  GET /poll\x1b  in shop-1  tag ada
 Idle streams, which --all lists: 1 of /etcd/Watch
-Deadlock: a waits for b, which waits for a.
+Possible deadlock, not proven: a waits for b, which waits for a.
 Not listed: host h2, host h3: it does not answer
 `
 	var got strings.Builder

@@ -52,7 +52,7 @@ interface InFlight {
   id: string; age_ms: number; operation: string; tag?: string; through: string[]; stream?: boolean;
   process: string; group: string; state: string; function: string; file: string; line: number; unproven?: boolean; waits_for?: string; may_wait_for?: string;
 }
-interface RequestList { requests: InFlight[] | null; cycles: string[][]; possible_cycles?: string[][]; unlisted: { host: string; process?: string; why: string }[] }
+interface RequestList { requests: InFlight[] | null; possible_cycles?: string[][]; unlisted: { host: string; process?: string; why: string }[] }
 interface LoggedCall {
   operation: string; process: string; group: string; depth: number; start_ms: number; duration_ms: number;
   finished: boolean; status: string; request?: string; reply?: string; leads_to_hit?: boolean;

@@ -1,10 +1,9 @@
 package copier
 
-// Go's locks do not record who holds them. But a goroutine that has deferred an Unlock has said so itself.
+// Go's locks do not record who holds them. A goroutine that has deferred an Unlock probably does, but may have let go for a while.
 
 import (
 	"encoding/binary"
-	"path"
 	"slices"
 	"strings"
 
@@ -22,8 +21,8 @@ var semaphores = map[string]uint64{image.AwaitsMutex: 4, image.AwaitsReaders: 8,
 type unlock uint8
 
 const (
-	noUnlock    unlock = 0
-	writeUnlock unlock = 1 << iota
+	noUnlock unlock = iota
+	writeUnlock
 	readUnlock
 )
 
@@ -73,69 +72,41 @@ func (s *Spotter) addLocks(seen *image.Sighting, g uint64, deferred []uint64) {
 			continue
 		}
 		entry, lock := wordOf(closure, 0), wordOf(closure, wordSize)
-		kind := s.unlockerAt(entry).deferred
-		isDoubted := kind != noUnlock && s.mayHaveUnlocked(seen.Calls, entry, kind)
-		switch {
-		case kind == noUnlock, isDoubted && lock == seen.Wants: // it is taking the lock back
-			continue
+		switch kind := s.unlockerAt(entry).deferred; {
+		case kind == noUnlock, lock == seen.Wants && s.isLeavingCondWait(seen.Calls):
 		case kind == writeUnlock:
-			seen.Holds, isDoubted = append(seen.Holds, lock), isDoubted || lock == seen.Wants
+			seen.Holds = append(seen.Holds, lock)
 		default:
 			seen.Shares = append(seen.Shares, lock)
-		}
-		if isDoubted || s.othersMayHaveUnlocked(seen.Calls, kind) {
-			seen.Doubted = append(seen.Doubted, lock)
 		}
 	}
 }
 
-// mayHaveUnlocked reports whether one of a goroutine's calls may have let go of a lock, though its unlock is deferred
-// with a wrapper. It looks only at those of the wrapper's package.
-func (s *Spotter) mayHaveUnlocked(calls []uint64, wrapper uint64, kind unlock) bool {
-	owner := s.unlockerAt(wrapper).pkg
-	return slices.ContainsFunc(calls, func(call uint64) bool {
-		f := s.unlockerAt(call + s.c.bias)
-		return f.name == "sync.(*Cond).Wait" || f.pkg == owner && f.anywhere&kind != 0
-	})
+// isLeavingCondWait reports whether a goroutine that waits for a lock is taking back one that sync.Cond.Wait has let go of.
+func (s *Spotter) isLeavingCondWait(calls []uint64) bool {
+	return slices.ContainsFunc(calls, func(call uint64) bool { return s.unlockerAt(call+s.c.bias).name == "sync.(*Cond).Wait" })
 }
 
-// keepToOwnLocks has libraries, with the packages below them, in which requests wait and which are never given their callers' locks.
-var keepToOwnLocks = []string{
-	"crypto", "database/sql", "internal", "net", "sync", "golang.org/x/net", "google.golang.org/grpc", "github.com/valyala/fasthttp",
-	"github.com/nats-io", "github.com/twmb/franz-go", "github.com/segmentio/kafka-go", "github.com/IBM/sarama",
-}
-
-// othersMayHaveUnlocked is mayHaveUnlocked for every other package, which may have been given the lock.
-func (s *Spotter) othersMayHaveUnlocked(calls []uint64, kind unlock) bool {
-	return slices.ContainsFunc(calls, func(call uint64) bool {
-		f := s.unlockerAt(call + s.c.bias)
-		return f.anywhere&kind != 0 && !slices.ContainsFunc(keepToOwnLocks, func(library string) bool { return strings.HasPrefix(f.pkg+"/", library+"/") })
-	})
-}
-
-// An unlocker is a function, and the unlocks that it makes.
+// An unlocker is a function, and the unlock that it makes if the compiler has wrapped it around a deferred call.
 type unlocker struct {
-	name, pkg string
-	deferred  unlock // if the compiler has wrapped it around a deferred call
-	anywhere  unlock // each kind that it, or a call inlined in it, makes directly
+	name     string
+	deferred unlock
 }
 
 func (s *Spotter) unlockerAt(pc uint64) unlocker {
-	return ofFunction(s, &s.learnt.unlocks, pc, s.findUnlocks)
+	return ofFunction(s, &s.learnt.unlocks, pc, s.findUnlock)
 }
 
-func (s *Spotter) findUnlocks(inside uint64) (u unlocker) {
+func (s *Spotter) findUnlock(inside uint64) (u unlocker) {
 	const callOpcode, callSize, longest = 0xe8, 5, 256 << 10
 	table := s.c.functionTable()
 	f, found := table.Find(inside)
 	if !found {
 		return u
 	}
-	u.name = f.Name()
-	plain, _, _ := strings.Cut(u.name, "[")
-	folder, rest := path.Split(plain)
-	base, _, _ := strings.Cut(rest, ".")
-	u.pkg = folder + base
+	if u.name = f.Name(); !strings.Contains(u.name, ".deferwrap") {
+		return u
+	}
 	code := make([]byte, min(f.End-f.Entry, longest))
 	_, _ = pages(s.readUnwritable).ReadAt(code, int64(f.Entry-s.bias)) // the file has no traps, and what is not read has no calls
 	for at := 0; at+callSize <= len(code); at++ {
@@ -145,10 +116,7 @@ func (s *Spotter) findUnlocks(inside uint64) (u unlocker) {
 		pc := f.Entry + uint64(at)
 		callee := nameAt(&table, pc+callSize+uint64(int32(binary.LittleEndian.Uint32(code[at+1:]))))
 		for call, kind := range unlockCalls {
-			if call.callee != callee {
-				continue
-			}
-			if u.anywhere |= kind; strings.Contains(u.name, ".deferwrap") && call.inlined == f.InlinedDepth(pc) {
+			if call.callee == callee && call.inlined == f.InlinedDepth(pc) {
 				u.deferred = kind
 			}
 		}

@@ -29,12 +29,11 @@ export function requestsView() {
 }
 
 /** @param {RequestList} list */
-function requestTable({ requests, cycles, possible_cycles: possible = [], unlisted }) {
-  const inCycle = new Set([...cycles, ...possible].flat());
+function requestTable({ requests, possible_cycles: possible = [], unlisted }) {
+  const inCycle = new Set(possible.flat());
   const places = [...Map.groupBy(requests ?? [], (r) => (inCycle.has(r.id) ? r.id : [r.stream, r.group, r.file, r.line, r.state, r.unproven, r.waits_for, r.may_wait_for].join())).values()];
   places.sort(([a], [b]) => Number(Boolean(a.stream)) - Number(Boolean(b.stream))); // streams are old by design
   return [
-    cycles.map((ids) => el("p", "warning", `Deadlock: ${ids.join(" waits for ")}, which waits for ${ids[0]}.`)),
     possible.map((ids) => el("p", "warning", `Possible deadlock, not proven: ${ids.join(" waits for ")}, which waits for ${ids[0]}.`)),
     places.length === 0 ? note("No request matches.") : table(["Age", "Request", "Now at", ""], places.slice(0, listedPlaces).map(requestRow)),
     places.length > listedPlaces && note(`And ${count(places.length - listedPlaces, "more place")}. Filter by age or group.`),
