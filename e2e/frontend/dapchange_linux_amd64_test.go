@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/google/go-dap"
@@ -43,6 +44,21 @@ func TestAnEditorsNewConditionKeepsAQueuedStopThatMeetsIt(t *testing.T) {
 	e.breakTwiceAtQuote("cents == 42", "cents > 41")
 	request[*dap.ContinueResponse](e, "continue", object{"threadId": 1})
 	e.awaitQuote("42")
+}
+
+func TestTheCommandLinesNewConditionHoldsForQueuedStops(t *testing.T) {
+	s := startShop(t)
+	s.Do("break", "pricing", quoteLocation, "--if", "cents > 1")
+	s.Do("break", "pricing", quoteLocation, "--if", "cents > 2")
+	price := s.order(6)
+	shown := s.Wait().Breakpoint
+	rig.Until(t, "the other hit waits", func() bool { return s.status().Queued == 1 })
+	s.Do("condition", fmt.Sprint(shown), "cents == 14")
+	s.Do("condition", fmt.Sprint(3-shown), "cents == 42")
+	equal(t, "the stops that are left", fmt.Sprint(s.status().Hit.Breakpoint, s.status().Queued), fmt.Sprint(shown, 1))
+	inOrder(t, s.Do("condition", fmt.Sprint(3-shown), "cents == 14"), "is not shown", "does not meet it")
+	s.Do("continue")
+	equal(t, "the price", price(), "43")
 }
 
 func TestKeepSaysWhetherTheFleetHasGoneOn(t *testing.T) {

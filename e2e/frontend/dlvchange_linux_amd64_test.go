@@ -28,5 +28,8 @@ func TestDelvesChangedBreakpointLosesNoStopAndGainsNone(t *testing.T) {
 	rig.Check(t, d.AmendBreakpoint(set))
 	set.Cond = "cents > 0"
 	rig.Check(t, d.AmendBreakpoint(set))
-	equal(t, "whether one whose count has passed stays off", rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints[0].Disabled, true)
+	s.Do("continue")
+	equal(t, "the price, once the count has passed", s.order(3)(), "22")
+	rig.Until(t, "that pass is counted", func() bool { return s.onlyBreakpoint().Passes == 2 })
+	equal(t, "the hits", s.onlyBreakpoint().Hits, 1)
 }

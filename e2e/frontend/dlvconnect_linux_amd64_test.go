@@ -159,9 +159,7 @@ func TestDelvesClientReadsSnapshotsAndTraces(t *testing.T) {
 	set := rig.Must(c.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
 	for quantity := 1; quantity <= 2; quantity++ {
 		waiting := c.Continue()
-		rig.Until(t, "the breakpoint waits again", func() bool {
-			return slices.ContainsFunc(rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints, func(b api.Breakpoint) bool { return b.ID == quantity && b.Armed > 0 })
-		})
+		rig.Until(t, "the breakpoint waits again", func() bool { return s.awaitsSnapshot() && s.onlyBreakpoint().Times == quantity })
 		equal(t, "the price, which waits for nobody", s.order(quantity)(), fmt.Sprint(7*quantity+1))
 		rig.Check(t, (<-waiting).Err)
 		equal(t, "cents", rig.Must(c.EvalVariable(delve.EvalScope{GoroutineID: -1}, "cents", delve.LoadConfig{})).Value, fmt.Sprint(7*quantity))

@@ -110,37 +110,53 @@ func TestDelvesClientIsShownNoSnapshotThatItsChangeRulesOut(t *testing.T) {
 	}
 }
 
-func TestDelvesNewCountGoesByEachEarlySnapshotsOwnNumber(t *testing.T) {
-	s := startShop(t)
-	d := s.invite("ann", "snapshot").connectDelve("pricing")
-	set := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
-	s.orderUntilSnapshot(1)
-	set.Cond = "quantity > 0"
-	rig.Check(t, d.AmendBreakpoint(set))
-	s.orderUntilSnapshot(2)
-	set.HitCond = "== 2"
-	rig.Check(t, d.AmendBreakpoint(set))
-	d.continueOnce()
-	equal(t, "the quantity", d.value("quantity"), "2")
+func TestDelvesNewCountGoesByAnEarlySnapshotsOwnNumber(t *testing.T) {
+	for name, later := range map[string]int{"which meets it": 0, "which does not": 2} {
+		t.Run(name, func(t *testing.T) {
+			s := startShop(t)
+			d := s.invite("ann", "snapshot").connectDelve("pricing")
+			set := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
+			taken := s.orderUntilSnapshot(1)
+			set.Cond = "quantity > 0"
+			rig.Check(t, d.AmendBreakpoint(set))
+			s.order(2)() // which is only counted
+			set.HitCond = fmt.Sprint("== ", taken+later)
+			rig.Check(t, d.AmendBreakpoint(set))
+			s.order(3)()
+			at := d.continueOnce()
+			equal(t, "the snapshot", fmt.Sprint(d.value("quantity"), " ", at.Breakpoint.TotalHitCount), fmt.Sprint(1+later, taken+later))
+		})
+	}
 }
 
-// orderUntilSnapshot returns once the only breakpoint has ended with its snapshot.
-func (s shop) orderUntilSnapshot(quantity int) {
-	rig.Until(s.T, "the breakpoint has taken its snapshot", func() bool {
+// onlyBreakpoint returns the fleet's, or nothing if it has none or several.
+func (s shop) onlyBreakpoint() api.Breakpoint {
+	if all := rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints; len(all) == 1 {
+		return all[0]
+	}
+	return api.Breakpoint{}
+}
+
+// orderUntilSnapshot returns the number of orders, once the only breakpoint has had its snapshot. A busy host may let one go.
+func (s shop) orderUntilSnapshot(quantity int) (orders int) {
+	for b := s.onlyBreakpoint(); b.ID != 0 && !b.Idle; b = s.onlyBreakpoint() {
+		orders++
 		s.order(quantity)()
-		return len(rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints) == 0
-	})
+		rig.Until(s.T, "the hit is listed", func() bool { return len(rig.Ask[api.HitList](s.User, "hits").Hits) >= orders })
+	}
+	return orders
 }
 
-// Snapshots of the old breakpoint are judged again, in memory that may have changed since their passes. Later ones must not be.
-func TestDelvesNewConditionGetsItsOwnSnapshotBreakpoint(t *testing.T) {
+// A snapshot that has met the present condition is not tested again, in memory that may have changed since its pass.
+func TestDelvesSnapshotSaysWhichConditionItMet(t *testing.T) {
 	s := startShop(t)
 	d := s.invite("ann", "snapshot").connectDelve("pricing")
 	set := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
 	set.Cond = "quantity == 2"
 	rig.Check(t, d.AmendBreakpoint(set))
-	list := rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints
-	equal(t, "the fleet's breakpoints", fmt.Sprint(len(list), list[0].ID, " ", list[0].Condition), "1 2 quantity == 2")
+	s.orderUntilSnapshot(2)
+	hit := rig.Ask[api.HitList](s.User, "hits").Hits[0]
+	equal(t, "the hit", fmt.Sprint(hit.Breakpoint, " ", hit.Condition), "1 quantity == 2")
 }
 
 func TestDelvesHitCountsGoByAllOfABreakpointsPasses(t *testing.T) {
@@ -149,7 +165,7 @@ func TestDelvesHitCountsGoByAllOfABreakpointsPasses(t *testing.T) {
 			s := startShop(t)
 			d := s.invite("ann", role).connectDelve("pricing")
 			set, sent := rig.Must(d.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine})), 0
-			for _, round := range []struct {
+			for shown, round := range []struct {
 				test string
 				pass int
 			}{{"", 1}, {"== 3", 3}, {"% 2", 4}, {"% 2", 6}, {"% 2", 8}} {
@@ -160,8 +176,8 @@ func TestDelvesHitCountsGoByAllOfABreakpointsPasses(t *testing.T) {
 				waiting := d.Continue()
 				rig.Until(t, "the command runs", func() bool { return rig.Must(d.GetStateNonBlocking()).Running })
 				rig.Until(t, "a breakpoint waits", func() bool {
-					all := rig.Ask[api.BreakpointList](s.User, "breakpoints").Breakpoints
-					return len(all) == 1 && all[0].Armed > 0 && (all[0].Hits == 0 || round.pass == 8 && role == "debug") && s.status().State == api.Running
+					b := s.onlyBreakpoint()
+					return b.ID == 1 && b.Armed > 0 && !b.Idle && b.Hits == shown && s.status().State == api.Running
 				})
 				for sent++; sent < round.pass; sent++ {
 					s.order(sent)()

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -75,16 +76,17 @@ func TestNewHitCountKeepsTheStatementAndTheLife(t *testing.T) {
 	fleettest.Stop(old)
 	deploy("new", strings.Replace(ticker, "\n", "\n// one\n", 1))
 	_, stdout, stderr := u.try("condition -hitcount 1 % 2\n", "debug")
-	inOrder(t, stdout+stderr, "Breakpoint 2", "It replaces breakpoint 1.")
+	inOrder(t, stdout+stderr, "Breakpoint 1", "hit count % 2")
 	if all := rig.Ask[api.BreakpointList](u.User, "breakpoints").Breakpoints; len(all) != 1 || !all[0].Expires.Equal(before.Expires) {
 		t.Fatalf("after the prompt has ended, the breakpoints are %+v", all)
 	}
 	var hits []api.Hit
-	rig.Until(t, "it has a hit", func() bool {
-		hits = rig.Ask[api.HitList](u.User, "hits", "--breakpoint", "2").Hits
+	rig.Until(t, "it has a hit under its count", func() bool {
+		hits = slices.DeleteFunc(rig.Ask[api.HitList](u.User, "hits", "--breakpoint", "1").Hits, func(hit api.Hit) bool { return hit.Number == 0 })
 		return len(hits) > 0
 	})
 	equal(t, "the line", hits[0].Line, priceLine+1)
+	equal(t, "its number", hits[0].Number, 2)
 }
 
 func TestContinueEndsWithItsLastBreakpoint(t *testing.T) {

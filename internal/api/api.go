@@ -36,7 +36,6 @@ var (
 var (
 	Break    = rpc.NewMethod[BreakpointSpec, Breakpoint]("break") // returns once every member is armed
 	Change   = rpc.NewMethod[ChangeRequest, Breakpoint]("change") // returns once every member has the change
-	Recount  = rpc.NewMethod[RecountRequest, Breakpoint]("recount")
 	Clear    = rpc.NewMethod[ClearRequest, BreakpointList]("clear")
 	Pause    = rpc.NewMethod[PauseRequest, FleetState]("pause") // takes or extends the caller's hold
 	Continue = rpc.NewMethod[ContinueRequest, FleetState]("continue")

@@ -26,8 +26,8 @@ type BreakpointSpec struct {
 	Capture bool `json:"capture,omitempty"`
 	// Numbered counts its passes even with no HitCondition, and gives every hit its Number. A change of HitCondition sets it.
 	Numbered bool `json:"numbered,omitempty"`
-	// Stays keeps a snapshot's breakpoint once it has had its Times. The coordinator then makes it Idle:
-	// it counts passes and takes nothing, until a ChangeRequest asks for Another.
+	// Stays makes a breakpoint that takes snapshots whenever it has no Log, and is kept once it has had its Times.
+	// The coordinator then makes it Idle: it counts passes and takes nothing, until a ChangeRequest asks for Another.
 	Stays bool `json:"stays,omitempty"`
 	Idle  bool `json:"idle,omitempty"`
 	// CaptureSize is how many bytes to copy of what each process's frames reach. Zero means the default.
@@ -114,6 +114,8 @@ type Breakpoint struct {
 	InSession bool `json:"in_session,omitempty"`
 	// Passes is the count that HitCondition tests, as it was up to a second ago.
 	Passes int `json:"passes,omitempty"`
+	// RuledOut, in the reply to a change, has the hits that will not be shown after all. Their notes say why.
+	RuledOut []Hit `json:"ruled_out,omitempty"`
 }
 
 // Unarmed names a member in which a breakpoint could not be set.
@@ -134,19 +136,45 @@ type ClearRequest struct {
 }
 
 // ChangeRequest edits a breakpoint. A field that is nil stays as it is.
+// The coordinator then tests the breakpoint's queued stops again, and lets go those that it no longer wants.
 type ChangeRequest struct {
 	ID        int     `json:"id"`
 	Disabled  *bool   `json:"disabled,omitempty"`
 	Condition *string `json:"condition,omitempty"`
+	// HitCondition tests the count as it goes on. A breakpoint that had no count begins one.
+	HitCondition *string `json:"hit_condition,omitempty"`
+	Log          *string `json:"log,omitempty"`
+	// Another makes a breakpoint that Stays take one more snapshot, unless it waits for one already.
+	Another bool `json:"another,omitempty"`
+	// Seen, if it is set, has the later hits tested again too.
+	Seen *Seen `json:"seen,omitempty"`
 }
 
-// Apply makes the change.
+// Seen is what a client has shown its user last.
+type Seen struct {
+	Stop     uint64 `json:"stop,omitempty"`     // of the fleet
+	Snapshot string `json:"snapshot,omitempty"` // of the breakpoint, if that Stays
+}
+
+// Edits reports whether the request asks for more than a test of the hits.
+func (r ChangeRequest) Edits() bool { return r != ChangeRequest{ID: r.ID, Seen: r.Seen} }
+
+// Apply makes the change, but for the Times of another snapshot.
 func (r ChangeRequest) Apply(spec *BreakpointSpec) {
 	if r.Disabled != nil {
 		spec.Disabled = *r.Disabled
 	}
 	if r.Condition != nil {
 		spec.Condition = *r.Condition
+	}
+	if r.HitCondition != nil && *r.HitCondition != spec.HitCondition {
+		spec.HitCondition, spec.Numbered = *r.HitCondition, true
+	}
+	if r.Log != nil {
+		spec.Log = *r.Log
+	}
+	if spec.Stays && spec.Snapshot != (spec.Log == "") {
+		spec.Snapshot, spec.Idle, spec.Pause, spec.Times = spec.Log == "", false, false, 0
 	}
 }
 

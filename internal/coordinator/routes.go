@@ -66,7 +66,6 @@ func (c *coordinator) routes() http.Handler {
 	api.Break.Handle(mux, limit, c.atWork(c.onceSure(look)), confirmed(c, c.breakpoints.SetBreakpoint)) // which asks for the role that its kind needs
 	snapshot, debug := c.onceSure(c.userWith(api.RoleSnapshot)), c.onceSure(c.userWith(api.RoleDebug))
 	api.Change.Handle(mux, limit, c.atWork(snapshot), confirmed(c, c.breakpoints.Change))
-	api.Recount.Handle(mux, limit, c.atWork(snapshot), confirmed(c, c.breakpoints.Recount))
 	api.Clear.Handle(mux, limit, c.atWork(snapshot), confirmed(c, c.breakpoints.Clear))
 	api.GetSaved.Handle(mux, limit, c.atWork(snapshot), c.taking.GetSaved)
 	api.Discard.Handle(mux, limit, c.withFleet(c.atWork(snapshot)), confirmed(c, c.taking.Discard))

@@ -44,7 +44,6 @@ var duties = map[string]string{
 	"api.EndSession":        "look audited",
 	"api.Break":             "look work audited",
 	"api.Change":            "snapshot work audited",
-	"api.Recount":           "snapshot work audited",
 	"api.Clear":             "snapshot work audited",
 	"api.GetSaved":          "snapshot work",
 	"api.Discard":           "snapshot work audited",

@@ -26,6 +26,8 @@ func CheckOptions(spec api.BreakpointSpec) error {
 		return rpc.Errorf(rpc.Invalid, "--pause is for a snapshot; add --snapshot")
 	case spec.Keeps() && (spec.Capture || spec.Log != ""):
 		return rpc.Errorf(rpc.Invalid, "a breakpoint either takes snapshots, captures or logs; set two for both")
+	case spec.Stays && (spec.Record > 0 || !spec.Snapshot && spec.Log == ""):
+		return rpc.Errorf(rpc.Invalid, "only a breakpoint that takes snapshots or logs can stay after its hits")
 	case spec.Record < 0 || spec.Record > api.MaxRecord:
 		return rpc.Errorf(rpc.Invalid, "a record has from 1 to %d steps", api.MaxRecord)
 	case spec.Into && spec.Record == 0:

@@ -72,8 +72,30 @@ func (i Intent) HitTest() hitcount.Test {
 	return test
 }
 
+// WhyUnwanted says why a stop or a snapshot that came under an earlier Revision is none under this one, or is empty.
+func (i Intent) WhyUnwanted(hit api.Hit) string {
+	switch {
+	case i.Disabled:
+		return "its breakpoint had been disabled"
+	case i.Log != "":
+		return "its breakpoint had become a logpoint"
+	case i.Condition != "" && hit.Condition != i.Condition:
+		return "its breakpoint's condition was being changed"
+	case i.Numbered && hit.Number > 0 && !i.HitTest().Met(uint64(hit.Number)):
+		return "it came before its breakpoint's new hit count, and does not meet it"
+	}
+	return ""
+}
+
+// IsAside reports whether it has had all its hits, and yet stands.
+func (i Intent) IsAside() bool { return i.Spent || i.Idle }
+
 // WithSpent puts a breakpoint aside, or brings it back as its owner left it.
 func (i Intent) WithSpent(isSpent bool) Intent {
+	if i.Stays {
+		i.Idle = isSpent
+		return i
+	}
 	byOwner := i.Disabled && (!i.Spent || i.StaysDisabled)
 	i.Spent, i.Disabled, i.StaysDisabled = isSpent, isSpent || byOwner, isSpent && byOwner
 	return i

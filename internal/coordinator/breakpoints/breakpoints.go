@@ -45,7 +45,7 @@ func denied(have api.Role, spec api.BreakpointSpec) error {
 
 func (c *Service) SetBreakpoint(ctx context.Context, spec api.BreakpointSpec) (api.Breakpoint, error) {
 	who := access.CallerOf(ctx)
-	if !who.Role.Includes(spec.Role()) {
+	if spec.Idle = false; !who.Role.Includes(spec.Role()) {
 		return api.Breakpoint{}, denied(who.Role, spec)
 	}
 	if spec.Keeps() {
@@ -77,9 +77,7 @@ func (c *Service) SetBreakpoint(ctx context.Context, spec api.BreakpointSpec) (a
 	c.Audit.Post(who.Name, "break", fmt.Sprintf("%d: %s %s", id, spec.Group, spec.Location))
 	c.Hosts.AwaitApplied(c.Ctx, version)
 	breakpoint, err := c.describe(id, intent)
-	if whyPause != "" {
-		breakpoint.Warning = strings.TrimSuffix("its snapshots pause the fleet ("+whyPause+"); "+breakpoint.Warning, "; ")
-	}
+	warnOfPause(&breakpoint, whyPause)
 	if now, stands := c.Orders.Get().Intents.ByID[id]; !stands || now.Spent { // it has had all its hits already, and the hosts no longer speak of it
 		breakpoint.Unarmed, breakpoint.Pending = nil, false
 	}
@@ -113,7 +111,8 @@ type Service struct {
 	plans      plans.Cache
 	history    snapshotHistory
 	forkChecks forkChecks
-	finishing  sync.Mutex // held through ClearFinished
+	finishing  sync.Mutex // held through ClearFinished, and while a user's change is stored
+	retesting  sync.Mutex // held through retest, and taken before finishing
 }
 
 // addIntent stores a breakpoint, unless its owner was revoked or reached the quota while it was resolved.
@@ -202,6 +201,12 @@ func (c *Service) describe(id int, intent hostapi.Intent) (api.Breakpoint, error
 	}
 	breakpoint.Warning = strings.Join(slices.DeleteFunc(warnings, func(w string) bool { return w == "" }), "; ")
 	return breakpoint, err
+}
+
+func warnOfPause(breakpoint *api.Breakpoint, why string) {
+	if why != "" {
+		breakpoint.Warning = strings.TrimSuffix("its snapshots pause the fleet ("+why+"); "+breakpoint.Warning, "; ")
+	}
 }
 
 func warnOfHosts(unreached []string) string {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,33 +17,70 @@ import (
 
 // Change edits a breakpoint, which keeps its number, its count and its expiry. A change that is refused changes nothing.
 func (c *Service) Change(ctx context.Context, request api.ChangeRequest) (api.Breakpoint, error) {
-	who := access.CallerOf(ctx)
 	intent, err := c.changeable(ctx, request.ID)
+	whyPause := ""
+	if err == nil && request.Edits() {
+		intent, whyPause, err = c.edit(ctx, request, intent)
+	}
 	if err != nil {
 		return api.Breakpoint{}, err
 	}
-	request.Apply(&intent.BreakpointSpec)
-	defer c.needStops(intent)()
-	if request.Condition != nil {
-		trial := intent
-		if err := CheckSpec(trial.BreakpointSpec); err != nil {
-			return api.Breakpoint{}, err
-		}
-		if err := c.Resolve(ctx, &trial); err != nil {
-			return api.Breakpoint{}, err
+	ruledOut := c.retest(ctx, request.ID, request.Seen)
+	breakpoint, err := c.describe(request.ID, cmp.Or(c.Orders.Get().Intents.ByID[request.ID], intent))
+	breakpoint.RuledOut = ruledOut
+	warnOfPause(&breakpoint, whyPause)
+	return breakpoint, err
+}
+
+// edit checks a change, stores it, and waits until the hosts have it. It also returns the reason if the next snapshot needs a pause.
+func (c *Service) edit(ctx context.Context, request api.ChangeRequest, trial hostapi.Intent) (intent hostapi.Intent, whyPause string, err error) {
+	who, wasSnapshot := access.CallerOf(ctx), trial.Snapshot
+	request.Apply(&trial.BreakpointSpec)
+	if !who.Role.Includes(trial.Role()) {
+		return intent, "", denied(who.Role, trial.BreakpointSpec)
+	}
+	if err := CheckSpec(trial.BreakpointSpec); err != nil {
+		return intent, "", err
+	}
+	defer c.needStops(trial)()
+	if request.Condition != nil || request.Log != nil {
+		if err := c.Resolve(ctx, new(trial)); err != nil {
+			return intent, "", err
 		}
 	}
-	c.awaitStops(ctx, intent)
+	takesAnother := trial.Stays && trial.Snapshot && (request.Another || !wasSnapshot)
+	if takesAnother {
+		trial.Idle, trial.Pause = false, false
+		whyPause = c.chooseWay(ctx, &trial)
+		c.history.forgetRetakes(request.ID)
+		defer c.needStops(trial)()
+	}
+	c.awaitStops(ctx, trial)
+	c.finishing.Lock() // or else it could be made idle for the snapshots that it had before
+	tally, tallyErr := c.Hits.TallyOf(request.ID)
 	version := c.Orders.Change(func(orders *hostapi.Orders) {
 		intent, err = c.changeable(ctx, request.ID) // as it is by now
-		if err = cmp.Or(err, ctx.Err(), c.Tickets.CheckRevoked(ctx)); err == nil {
-			request.Apply(&intent.BreakpointSpec)
-			intent.Revision = nextRevision(intent)
-			orders.Intents = orders.Intents.With(request.ID, intent)
+		counted := intent.Counts()
+		request.Apply(&intent.BreakpointSpec)
+		if takesAnother && intent.Snapshot {
+			intent.Idle, intent.Pause, intent.Times = false, trial.Pause, max(intent.Times, tally.Kept()+1)
+			err = cmp.Or(err, tallyErr)
 		}
+		if !counted && intent.Counts() {
+			err = cmp.Or(err, checkQuota(orders.Intents.Without(request.ID).ByID, intent.Owner, intent.BreakpointSpec))
+		}
+		if err = cmp.Or(err, ctx.Err(), c.Tickets.CheckRevoked(ctx)); err != nil {
+			return
+		}
+		if !counted && intent.Counts() {
+			c.Counts.Begin(request.ID)
+		}
+		intent.Revision = nextRevision(intent)
+		orders.Intents = orders.Intents.With(request.ID, intent)
 	})
+	c.finishing.Unlock()
 	if err != nil {
-		return api.Breakpoint{}, err
+		return intent, "", err
 	}
 	c.Audit.Post(who.Name, "change", describeChange(request))
 	if intent.Disabled {
@@ -51,31 +89,21 @@ func (c *Service) Change(ctx context.Context, request api.ChangeRequest) (api.Br
 	}
 	c.Clock.UpdateDemand(0)
 	c.Hosts.AwaitApplied(ctx, version)
-	return c.describe(request.ID, intent)
+	return intent, whyPause, nil
+}
+
+// revise makes a change of the coordinator's own to a breakpoint, if that stands, and returns the version of the orders.
+func (c *Service) revise(id int, change func(*hostapi.Intent)) uint64 {
+	return c.Orders.Change(func(orders *hostapi.Orders) {
+		if intent, stands := orders.Intents.ByID[id]; stands {
+			change(&intent)
+			intent.Revision = nextRevision(intent)
+			orders.Intents = orders.Intents.With(id, intent)
+		}
+	})
 }
 
 func nextRevision(intent hostapi.Intent) int64 { return max(intent.Revision+1, time.Now().UnixMilli()) }
-
-// Recount replaces a breakpoint, since the hosts share out its count by its test. The new one
-// means the same statement, and lasts as long.
-func (c *Service) Recount(ctx context.Context, request api.RecountRequest) (api.Breakpoint, error) {
-	intent, err := c.changeable(ctx, request.ID)
-	if err != nil {
-		return api.Breakpoint{}, err
-	}
-	intent.HitCondition = request.HitCondition
-	if err := CheckSpec(intent.BreakpointSpec); err != nil {
-		return api.Breakpoint{}, err
-	}
-	id, _, err := c.addIntent(ctx, intent)
-	if err != nil {
-		return api.Breakpoint{}, err
-	}
-	_, version := c.RemoveBreakpoints(func(old int, _ hostapi.Intent) bool { return old == request.ID })
-	c.Audit.Post(access.CallerOf(ctx).Name, "break", fmt.Sprintf("%d: %s %s, in place of %d", id, intent.Group, intent.Location, request.ID))
-	c.Hosts.AwaitApplied(ctx, version)
-	return c.describe(id, intent)
-}
 
 func describeChange(request api.ChangeRequest) string {
 	words := []string{fmt.Sprintf("%d:", request.ID)}
@@ -84,6 +112,15 @@ func describeChange(request api.ChangeRequest) string {
 	}
 	if request.Condition != nil {
 		words = append(words, "if", cmp.Or(*request.Condition, "true"))
+	}
+	if request.HitCondition != nil {
+		words = append(words, "hit count", cmp.Or(*request.HitCondition, "none"))
+	}
+	if request.Log != nil {
+		words = append(words, "log", strconv.Quote(*request.Log))
+	}
+	if request.Another {
+		words = append(words, "another snapshot")
 	}
 	return strings.Join(words, " ")
 }

@@ -59,6 +59,13 @@ func (h *snapshotHistory) countRetake(breakpoint int, standing map[int]hostapi.I
 	return h.retakes[breakpoint]
 }
 
+// forgetRetakes gives a breakpoint's next snapshot all its attempts.
+func (h *snapshotHistory) forgetRetakes(breakpoint int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.retakes, breakpoint)
+}
+
 // chooseWay says how an intent's snapshots are taken, if it has any, and waits for its turn unless its user has asked for a pause.
 // It returns the reason if it has added the pause.
 func (c *Service) chooseWay(ctx context.Context, intent *hostapi.Intent) (whyPause string) {
@@ -129,12 +136,7 @@ func (c *Service) addPause(ctx context.Context, id int, intent hostapi.Intent) {
 	intent.Pause = true
 	defer c.needStops(intent)()
 	c.awaitStops(ctx, intent)
-	version := c.Orders.Change(func(orders *hostapi.Orders) {
-		if intent, stands := orders.Intents.ByID[id]; stands {
-			intent.Pause, intent.Revision = true, nextRevision(intent)
-			orders.Intents = orders.Intents.With(id, intent)
-		}
-	})
+	version := c.revise(id, func(intent *hostapi.Intent) { intent.Pause = intent.Keeps() })
 	c.Clock.UpdateDemand(0)
 	c.Hosts.AwaitApplied(ctx, version)
 }

@@ -121,7 +121,10 @@ func (c *Service) AwaitRecall(ctx context.Context, request hostapi.CountRequest)
 // describeCount adds a breakpoint's count, and returns warnings if that waits for a host that is away, or is not whole.
 func (c *Service) describeCount(breakpoint *api.Breakpoint, intent hostapi.Intent) (warnings []string, _ error) {
 	status, err := c.Counts.Describe(breakpoint.ID)
-	breakpoint.Passes, warnings = max(0, max(status.Passes, breakpoint.Hits)-int(intent.Uncounted)), slices.Clone(status.Notes)
+	if !intent.Numbered { // hits under a share are listed sooner than they are reported
+		status.Passes = max(status.Passes, breakpoint.Hits)
+	}
+	breakpoint.Passes, warnings = max(0, status.Passes-int(intent.Uncounted)), slices.Clone(status.Notes)
 	away := status.Awaited
 	if !status.Stalled { // a host that is there may be about to answer
 		away = slices.DeleteFunc(c.Reach.HostsBehind(), func(host string) bool { return !slices.Contains(status.Awaited, host) })
@@ -136,7 +139,7 @@ func (c *Service) describeCount(breakpoint *api.Breakpoint, intent hostapi.Inten
 func (c *Service) progressOf(id int, intent hostapi.Intent) (isSpent, isStoring bool) {
 	tally, err := c.Hits.TallyOf(id)
 	if err != nil {
-		return intent.Spent, true
+		return intent.IsAside(), true
 	}
 	if tally.Kept() < intent.Times || c.Floor.Queues(id) { // a queued hit may yet be let go
 		return false, false
@@ -151,7 +154,7 @@ func (c *Service) FollowRoster() {
 	c.Counts.FollowRoster(slices.DeleteFunc(intents.IDs(), func(id int) bool { return !intents.ByID[id].Counts() }))
 }
 
-// ClearFinished removes the breakpoints that have had all their hits. One whose snapshot is still being stored is only put aside.
+// ClearFinished removes the breakpoints that have had all their hits. One that Stays, or whose snapshot is still being stored, is only put aside.
 func (c *Service) ClearFinished() {
 	c.finishing.Lock()
 	defer c.finishing.Unlock()
@@ -162,9 +165,9 @@ func (c *Service) ClearFinished() {
 			continue
 		}
 		switch isSpent, isStoring := c.progressOf(id, intent); {
-		case isSpent && !isStoring:
+		case isSpent && !isStoring && !intent.Stays:
 			finished = append(finished, id)
-		case isSpent != intent.Spent:
+		case isSpent != intent.IsAside():
 			spent[id] = isSpent
 		}
 	}

@@ -145,6 +145,8 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.version++
 	case Dequeue:
 		m.dequeue(func(hit *Hit) bool { return slices.Contains(e.Breakpoints, hit.Breakpoint) })
+	case Retested:
+		m.retested(e)
 	case Evict:
 		m.evict(e)
 	case Active:

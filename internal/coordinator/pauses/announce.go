@@ -21,7 +21,7 @@ func (c *Service) Announce(ctx context.Context, request hostapi.Announcement) (h
 	ruling := hostapi.Ruling{Keeps: intent.Keeps()}
 	ruling.Pause, err = c.stopFor(link.Name, intent, request)
 	if err != nil {
-		ruling.Note, ruling.LetGo = err.Error(), errors.Is(err, floor.ErrStepping)
+		ruling.Note, ruling.LetGo = err.Error(), errors.Is(err, floor.ErrStepping) || errors.As(err, new(unwanted)) && !intent.Disabled
 	}
 	if errors.Is(err, floor.ErrRationed) {
 		ruling.LetGo, ruling.Rest = true, c.Floor.Rest(intent.Owner)
@@ -31,13 +31,14 @@ func (c *Service) Announce(ctx context.Context, request hostapi.Announcement) (h
 
 // stopFor queues a hit in a pause, or says why it does not stop the fleet.
 func (c *Service) stopFor(host string, intent hostapi.Intent, request hostapi.Announcement) (pause uint32, _ error) {
+	request.Hit.Number = request.Hit.Pass
 	hit := stacks.NewStoppedHit(request.Hit.Hit, request.At)
 	stands := func() error {
 		if !c.Orders.Stands(hit.Breakpoint) {
 			return errCleared
 		}
-		if c.Orders.Get().Intents.ByID[hit.Breakpoint].Disabled {
-			return errors.New("its breakpoint had been disabled")
+		if why := c.Orders.Get().Intents.ByID[hit.Breakpoint].WhyUnwanted(hit.Hit); why != "" { // a change has tested only the hits that were queued
+			return unwanted(why)
 		}
 		return nil
 	}
@@ -79,5 +80,10 @@ func (c *Service) Unclaim(ctx context.Context, request hostapi.UnclaimRequest) (
 	}
 	return api.None{}, nil
 }
+
+// An unwanted hit came just before a change of its breakpoint.
+type unwanted string
+
+func (why unwanted) Error() string { return string(why) }
 
 var errCleared = errors.New("its breakpoint was being cleared")

@@ -18,7 +18,7 @@ func (c *Service) SettleAbandoned(ctx context.Context) {
 		isSilent[orders.Roster.ByID[orders.HostWith(clockID)].Name] = true
 	}
 	for id, intent := range orders.Intents.ByID {
-		if intent.Spent {
+		if intent.IsAside() {
 			c.settle(ctx, c.Hits.Storing(id))
 		}
 		if intent.Keeps() && len(isSilent) > 0 {

@@ -57,7 +57,6 @@ func Open(ctx context.Context, c *rpc.Client) (*Session, error) {
 	rejoined, stops := make(chan struct{}, 1), make(chan api.Hit, waitingStops)
 	s := &Session{Client: c, User: user, Changed: changed, Hits: hits, Rejoined: rejoined, debts: newDebts(past)}
 	s.settings = settings{confirmed: map[int]bool{}, cleared: map[int]bool{}, doubtful: map[string]bool{}, hasDoubted: make(chan struct{}, 1)}
-	s.settings.setAt, s.settings.clearedAt = map[int]uint64{}, map[int]uint64{}
 	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.workers.Go(func() { s.watch(ctx, changed, rejoined) })
 	s.workers.Go(func() { s.clearStrays(ctx) })

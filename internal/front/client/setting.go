@@ -19,26 +19,28 @@ type settings struct {
 	cleared    map[int]bool
 	doubtful   map[string]bool // by location
 	hasDoubted chan struct{}
-	// These have the stop at which the fleet stood before each logpoint was set, and after it was cleared, or zero. See Repeats.
-	setAt, clearedAt map[int]uint64
 }
 
 // Break sets a breakpoint. If that fails, the fleet is left without it as soon as a coordinator answers.
 func (s *Session) Break(ctx context.Context, spec api.BreakpointSpec) (api.Breakpoint, error) {
 	s.settings.mu.Lock()
 	defer s.settings.mu.Unlock()
-	stop, err := s.stopFor(ctx, spec)
-	if err != nil {
-		return api.Breakpoint{}, err
-	}
 	set, err := api.Break.Call(ctx, s.Client, spec)
 	if err == nil {
-		s.settings.setAt[set.ID] = stop
 		s.settings.confirmed[set.ID] = true
 		delete(s.settings.cleared, set.ID) // in case a restored coordinator gives a number again
 	} else if rpc.CodeOf(err) == rpc.Unavailable || ctx.Err() != nil {
 		s.settings.doubtful[spec.Location] = true
 		signal(s.settings.hasDoubted)
+	}
+	return set, err
+}
+
+// Change edits a breakpoint. The caller tells of the hits that are RuledOut, so they are no news to Tells.
+func (s *Session) Change(ctx context.Context, request api.ChangeRequest) (api.Breakpoint, error) {
+	set, err := api.Change.Call(ctx, s.Client, request)
+	for _, hit := range set.RuledOut {
+		s.Shows(&hit)
 	}
 	return set, err
 }
@@ -50,7 +52,6 @@ func (s *Session) Clear(ctx context.Context, request api.ClearRequest) (api.Brea
 	list, err := api.Clear.Call(ctx, s.Client, request)
 	for _, b := range list.Breakpoints {
 		s.settings.cleared[b.ID] = true
-		s.settings.clearedAt[b.ID], _ = s.stopFor(ctx, b.BreakpointSpec) // without it, Repeats goes by the times alone
 	}
 	return list, err
 }

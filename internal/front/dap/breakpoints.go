@@ -17,9 +17,6 @@ import (
 	"lull.example/lull/internal/reader/source"
 )
 
-// mostQueued is how many of a breakpoint's last hits are judged again after a change of its condition.
-const mostQueued = 1000
-
 // A breakpoint is one that the editor asked for.
 type breakpoint struct {
 	spec    api.BreakpointSpec
@@ -28,8 +25,6 @@ type breakpoint struct {
 	view    protocol.Breakpoint
 	told    client.FaultNews
 	astray  bool // the file was edited, and its statement cannot be found there
-	// earlyStops has the ids of its stops from before its condition was last changed. Some may still be queued.
-	earlyStops map[string]bool
 }
 
 func (a *adapter) setBreakpoints(ctx context.Context, arguments protocol.SetBreakpointsArguments) (any, error) {
@@ -81,7 +76,7 @@ func (a *adapter) setExceptionBreakpoints(ctx context.Context, arguments protoco
 	return a.replace(ctx, "exceptions", specs)
 }
 
-// replace makes specs the breakpoints under a key. Those that are unchanged
+// replace makes specs the breakpoints under a key. Those that keep their places
 // stay armed throughout, and keep their counts.
 func (a *adapter) replace(ctx context.Context, key string, specs []api.BreakpointSpec) (any, error) {
 	if len(a.breakpoints[key]) > 0 && !a.recheckBreakpoints(ctx) { // one that the fleet has cleared must be set anew
@@ -93,15 +88,12 @@ func (a *adapter) replace(ctx context.Context, key string, specs []api.Breakpoin
 	var current []*breakpoint
 	views := []protocol.Breakpoint{}
 	for _, spec := range specs {
-		spec.Group, spec.Mine = a.options.Group, a.options.Mine
-		if spec.Log == "" {
-			spec.Snapshot, spec.Record, spec.Into = a.options.Snapshot, a.options.Record, a.options.Into
-		}
+		spec = a.withOptions(spec)
 		var b *breakpoint
 		if i := slices.IndexFunc(old, func(b *breakpoint) bool { return b.fleetID != 0 && a.same(b, spec) }); i >= 0 {
 			b = old[i]
 			old = slices.Delete(old, i, i+1)
-		} else if i := slices.IndexFunc(old, func(b *breakpoint) bool { return a.differsByCondition(b, spec, specs) }); i >= 0 && a.recondition(ctx, old[i], spec.Condition) {
+		} else if i := slices.IndexFunc(old, func(b *breakpoint) bool { return a.canBecome(b, spec, specs) }); i >= 0 && a.change(ctx, old[i], spec) {
 			b = old[i]
 			old = slices.Delete(old, i, i+1)
 		} else {
@@ -109,7 +101,6 @@ func (a *adapter) replace(ctx context.Context, key string, specs []api.Breakpoin
 		}
 		current, views = append(current, b), append(views, b.view)
 	}
-	a.shareTraces(current, old)
 	for _, b := range old {
 		if b.fleetID == 0 {
 			continue
@@ -136,60 +127,37 @@ func (a *adapter) same(b *breakpoint, spec api.BreakpointSpec) bool {
 	return !b.astray && (spec == b.spec || spec == moved)
 }
 
-// differsByCondition reports whether spec is b with another condition, and the editor wants b no more as it is.
-func (a *adapter) differsByCondition(b *breakpoint, spec api.BreakpointSpec, all []api.BreakpointSpec) bool {
-	spec.Condition = b.spec.Condition
-	return b.fleetID != 0 && a.same(b, spec) && !slices.ContainsFunc(all, func(other api.BreakpointSpec) bool {
-		return other.Location == spec.Location && other.Condition == spec.Condition
-	})
+// canBecome reports whether a change can make b into spec, and the editor wants b no more as it is.
+func (a *adapter) canBecome(b *breakpoint, spec api.BreakpointSpec, all []api.BreakpointSpec) bool {
+	isWanted := slices.ContainsFunc(all, func(other api.BreakpointSpec) bool { return a.same(b, a.withOptions(other)) })
+	isSameKind := (spec.Log == "") == (b.spec.Log == "")
+	spec.Condition, spec.HitCondition, spec.Log = b.spec.Condition, b.spec.HitCondition, b.spec.Log
+	return b.fleetID != 0 && isSameKind && a.same(b, spec) && !isWanted
 }
 
-// shareTraces gives each new logpoint the Traces of the one that it replaces on its line, if any.
-func (a *adapter) shareTraces(current, replaced []*breakpoint) {
-	replaced = slices.Clone(replaced)
-	for _, b := range current {
-		if b.fleetID == 0 || b.spec.Log == "" || a.traces[b.fleetID] != nil {
-			continue
-		}
-		a.traces[b.fleetID] = client.Traces{}
-		for i, old := range replaced {
-			if traces := a.traces[old.fleetID]; traces != nil && old.view.Line == b.view.Line {
-				a.traces[b.fleetID] = traces
-				replaced = slices.Delete(replaced, i, i+1) // two new ones that shared it would hide each other's hits
-				break
-			}
-		}
+// withOptions adds those that the editor attached with.
+func (a *adapter) withOptions(spec api.BreakpointSpec) api.BreakpointSpec {
+	spec.Group, spec.Mine = a.options.Group, a.options.Mine
+	if spec.Log == "" {
+		spec.Snapshot, spec.Record, spec.Into = a.options.Snapshot, a.options.Record, a.options.Into
 	}
+	return spec
 }
 
-// recondition reports whether the fleet took a new condition. If not, setting the breakpoint anew says why.
-func (a *adapter) recondition(ctx context.Context, b *breakpoint, condition string) bool {
-	early := map[string]bool{}
-	// If this fails, the stops are shown, as they met the condition of their time.
-	_ = client.Hits(ctx, a.session.Client, api.HitsRequest{Breakpoint: b.fleetID, Latest: mostQueued}, func(hit api.Hit) {
-		early[hit.ID] = hit.Kind == api.HitStop && (a.stop == nil || a.stop.hitID() != hit.ID)
-	})
-	set, err := api.Change.Call(ctx, a.session.Client, api.ChangeRequest{ID: b.fleetID, Condition: &condition})
+// change reports whether the fleet took a breakpoint's new terms. If not, setting the breakpoint anew says why.
+func (a *adapter) change(ctx context.Context, b *breakpoint, spec api.BreakpointSpec) bool {
+	request := api.ChangeRequest{ID: b.fleetID, Condition: &spec.Condition, HitCondition: &spec.HitCondition, Log: &spec.Log, Seen: &api.Seen{Stop: a.heldStop}}
+	set, err := a.session.Change(ctx, request)
 	if err != nil {
 		return false
 	}
-	b.spec.Condition, b.told, b.earlyStops = condition, client.FaultNews{}, early
+	b.spec.Condition, b.spec.HitCondition, b.spec.Log, b.told = spec.Condition, spec.HitCondition, spec.Log, client.FaultNews{}
 	a.watchClosely(b.spec)
 	a.describe(b, set)
-	return true
-}
-
-// isRuledOut reports whether a stop was queued before its breakpoint's condition was changed, and does not meet the new one.
-// Later stops are not judged again, since a condition may turn false between a pass and the freeze.
-func (a *adapter) isRuledOut(ctx context.Context, hit api.Hit) bool {
-	for _, b := range a.armed() {
-		if b.earlyStops[hit.ID] && b.spec.Condition != "" && hit.Kind == api.HitStop {
-			delete(b.earlyStops, hit.ID)
-			met, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: api.Scope{Hit: hit.ID}, Expr: b.spec.Condition})
-			return err == nil && met.Value == "false"
-		}
+	for _, hit := range set.RuledOut {
+		a.sayf("%s", render.RuledOut(hit))
 	}
-	return false
+	return true
 }
 
 // watchClosely is for a breakpoint whose condition may fail, or which ends with its hit.
@@ -273,9 +241,6 @@ func (a *adapter) armed() []*breakpoint {
 // reportHit shows a hit that did not stop the fleet.
 func (a *adapter) reportHit(ctx context.Context, hit api.Hit) {
 	if !a.session.Tells(hit) {
-		return
-	}
-	if traces := a.traces[hit.Breakpoint]; traces != nil && hit.Kind == api.HitLog && a.session.Repeats(traces, hit) {
 		return
 	}
 	if hit.Kind == api.HitSnapshot && hit.Kept {

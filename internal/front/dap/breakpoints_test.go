@@ -2,7 +2,9 @@ package dap
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,6 +20,7 @@ import (
 type restorable struct {
 	outage  chan struct{}
 	cleared chan int
+	changed []string        // each breakpoint's number and new message
 	shown   strings.Builder // to the editor
 }
 
@@ -50,43 +53,38 @@ func attachToRestorable(t *testing.T) (*adapter, *restorable) {
 		}
 		return list, nil
 	})
+	api.Change.Handle(mux, 1<<10, anyone, func(_ context.Context, asked api.ChangeRequest) (api.Breakpoint, error) {
+		c.changed = append(c.changed, fmt.Sprint(asked.ID, " ", *asked.Log))
+		return api.Breakpoint{ID: asked.ID, Armed: 1}, nil
+	})
 	api.Clear.Handle(mux, 1<<10, anyone, func(_ context.Context, asked api.ClearRequest) (api.BreakpointList, error) {
 		c.cleared <- asked.ID
 		return api.BreakpointList{Breakpoints: []api.Breakpoint{{ID: asked.ID}}}, nil
 	})
 	session := must.Get(client.Open(t.Context(), clientOf(t, mux)))
 	t.Cleanup(session.Close)
-	return &adapter{session: session, out: &c.shown, breakpoints: map[string][]*breakpoint{}, traces: map[int]client.Traces{}}, c
+	return &adapter{session: session, out: &c.shown, breakpoints: map[string][]*breakpoint{}}, c
 }
 
-func TestAnEditOfALogpointShowsNoPassTwice(t *testing.T) {
-	a, c := attachToRestorable(t)
-	for _, message := range []string{"old", "new"} {
-		must.Get(a.replace(t.Context(), "file", []api.BreakpointSpec{{Location: "a.go:1", Log: "other"}, {Location: "a.go:1", Log: message}}))
-	}
-	for pass, breakpoints := range [][]int{{1, 2}, {1, 2, 3}, {3, 1, 2}, {1, 3}} {
-		c.shown.Reset()
-		for _, id := range breakpoints {
-			a.reportHit(t.Context(), api.Hit{Kind: api.HitLog, Breakpoint: id, Time: time.Unix(int64(pass), int64(id)), Message: "logged"})
+// Two versions of a logpoint that were set at once would both show a pass.
+func TestAnEditOfALogpointChangesItInPlace(t *testing.T) {
+	for _, edit := range []struct{ messages, changed []string }{
+		{[]string{"a", "new b"}, []string{"2 new b"}},
+		{[]string{"new b", "a"}, []string{"2 new b"}},
+		{[]string{"new a", "new b"}, []string{"1 new a", "2 new b"}},
+	} {
+		a, c := attachToRestorable(t)
+		for _, messages := range [][]string{{"a", "b"}, edit.messages} {
+			must.Get(a.replace(t.Context(), "file", []api.BreakpointSpec{{Location: "a.go:1", Log: messages[0]}, {Location: "a.go:1", Log: messages[1]}}))
+		}
+		if armed := a.armed(); !slices.Equal(c.changed, edit.changed) || len(armed) != 2 || armed[0].fleetID+armed[1].fleetID != 3 || len(c.cleared) > 0 {
+			t.Errorf("for %q, the changes are %q, and %d breakpoints are cleared", edit.messages, c.changed, len(c.cleared))
+		}
+		for _, id := range []int{1, 2} {
+			a.reportHit(t.Context(), api.Hit{Kind: api.HitLog, Breakpoint: id, Message: "logged"})
 		}
 		if n := strings.Count(c.shown.String(), "logged"); n != 2 {
-			t.Errorf("two logpoints show pass %d %d times", pass, n)
-		}
-	}
-}
-
-func TestTwoLogpointsOfALineThatAreEditedTogetherBothShow(t *testing.T) {
-	a, c := attachToRestorable(t)
-	for _, version := range []string{"old", "new"} {
-		must.Get(a.replace(t.Context(), "file", []api.BreakpointSpec{{Location: "a.go:1", Log: version + " a"}, {Location: "a.go:1", Log: version + " b"}}))
-	}
-	for pass, breakpoints := range [][]int{{1, 2}, {1, 2, 3}, {1, 2, 3, 4}, {2, 3, 4}, {3, 4}} {
-		c.shown.Reset()
-		for _, id := range breakpoints {
-			a.reportHit(t.Context(), api.Hit{Kind: api.HitLog, Breakpoint: id, Time: time.Unix(int64(pass), int64(id)), Message: "logged"})
-		}
-		if n := strings.Count(c.shown.String(), "logged"); n != 2 {
-			t.Errorf("two logpoints show pass %d %d times", pass, n)
+			t.Errorf("two logpoints show a pass %d times", n)
 		}
 	}
 }

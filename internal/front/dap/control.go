@@ -46,14 +46,6 @@ func newStop(state api.FleetState) *stop {
 // followFleet tells the editor if the fleet has stopped for its user, or resumed.
 func (a *adapter) followFleet(ctx context.Context) {
 	state, err := a.session.State(ctx)
-	for err == nil && a.session.Holds(state) && state.Hit != nil && state.Stop != a.heldStop && a.isRuledOut(ctx, *state.Hit) {
-		if _, err := api.Continue.Call(ctx, a.session.Client, api.ContinueRequest{Stop: state.Stop}); err != nil {
-			break // so it is shown
-		}
-		a.session.Shows(state.Hit)
-		a.sayf("Hit %s is not shown: it came before its breakpoint's new condition, and does not meet it.", state.Hit.ID)
-		state, err = a.session.State(ctx)
-	}
 	if err != nil {
 		a.sayf("The coordinator was lost, which ends any pause: %v", err)
 	}

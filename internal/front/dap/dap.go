@@ -52,7 +52,6 @@ type adapter struct {
 
 	breakpoints map[string][]*breakpoint      // by the request that sets them together
 	texts       map[string]string             // by the same: the file whose lines they are numbered by
-	traces      map[int]client.Traces         // by the fleet's number of each logpoint, cleared ones too
 	fitting     memo.Map[ownCopy, api.Source] // see builtSource
 	stop        *stop                         // nil while the editor takes the fleet to be running
 	heldStop    uint64                        // the last that the editor was shown, while its user holds the fleet. A snapshot may be open in its place.
@@ -71,7 +70,6 @@ func Serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer) er
 
 func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, admit func(string) error) error {
 	a := &adapter{connect: connect, admit: admit, out: out, firstLine: 1, firstColumn: 1, breakpoints: map[string][]*breakpoint{}, texts: map[string]string{}}
-	a.traces = map[int]client.Traces{}
 	a.endListing = func() {}
 	defer func() {
 		if a.session != nil { // the editor has gone without a disconnect request

@@ -13,25 +13,19 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/render"
-	"lull.example/lull/internal/hitcount"
 )
 
-// A breakpoint keeps its number for the client, though the fleet's may be replaced.
+// A breakpoint is the client's view of one in the fleet. The fleet counts its passes and tests its hits.
 type breakpoint struct {
 	breakpointView
-	place           api.BreakpointSpec // with no options
-	fleetIDs        []int              // the last is the present one
-	isEnding        bool               // it has had its one hit, though the fleet may still list it
-	isForOneHit     bool               // the present one takes a snapshot, or counts only up to the next hit
-	hasHeardHit     bool               // a hit of the present one that was not let go has come through Hits
-	wasSteppedPast  bool               // a step may have made passes of the present one, or used up its hit
-	earlierPasses   uint64             // before the present one
-	lastPasses      map[int]uint64     // by each replaced one: the number of its last pass
-	falsePasses     int                // of the present one, which the fleet has counted though a later condition ruled them out
-	hasNewCondition bool               // the fleet has not run since that was set, so its stops were tested with the old one
-	// These are the last of fleetIDs to have had an older condition, and an older hit count.
-	lastWithOldCondition, lastWithOldCount int
-	lastTraces                             client.Traces
+	place   api.BreakpointSpec // with no options
+	fleetID int                // zero once the fleet has lost it, until it is set anew
+	// lastNumber is that of the last hit that the client was shown. The fleet's count may lag behind it.
+	lastNumber   int
+	lastSnapshot string // that the client was shown
+	isChanged    bool   // since then
+	isDue        bool   // it has had its snapshot, so the next continue asks for another
+	ruledOut     map[string]bool
 }
 
 // A breakpointView is Delve's Breakpoint. It has no address, since each build has its own.
@@ -54,11 +48,9 @@ type breakpointView struct {
 	LoadArgs, LoadLocals *loadConfig
 }
 
-func (b *breakpoint) fleetID() int { return b.fleetIDs[len(b.fleetIDs)-1] }
-
 func (s *session) breakpointOf(hit api.Hit) *breakpoint {
 	for _, b := range s.breakpoints {
-		if slices.Contains(b.fleetIDs, hit.Breakpoint) {
+		if b.fleetID != 0 && b.fleetID == hit.Breakpoint {
 			return b
 		}
 	}
@@ -135,8 +127,8 @@ func (s *session) createBreakpoint(ctx context.Context, in struct {
 	if view.Name != "" && slices.ContainsFunc(s.breakpoints, func(b *breakpoint) bool { return b.Name == view.Name }) {
 		return nil, fmt.Errorf("a breakpoint is named %s already", view.Name)
 	}
-	view.ID, view.TotalHitCount = s.lastID+1, 0
-	b := &breakpoint{place: s.placeOf(location), lastPasses: map[int]uint64{}, lastTraces: client.Traces{}}
+	view.ID = s.lastID + 1
+	b := &breakpoint{place: s.placeOf(location)}
 	err := s.arm(ctx, b, view)
 	if err != nil {
 		return nil, err
@@ -157,28 +149,17 @@ func (view breakpointView) message() string {
 	return cmp.Or(strings.Join(parts, ", "), "reached")
 }
 
-// arm sets a breakpoint in the fleet, as a view describes it.
+var errCountPerGoroutine = errors.New("lull counts hits across the fleet, and not for each goroutine")
+
+// arm sets a breakpoint in the fleet, as a view describes it. Its count starts from zero.
 func (s *session) arm(ctx context.Context, b *breakpoint, view breakpointView) error {
 	if view.HitCondPerG {
-		return errors.New("lull counts hits across the fleet, and not for each goroutine")
+		return errCountPerGoroutine
 	}
 	spec := b.place
 	spec.Condition, spec.HitCondition, spec.Disabled = view.Cond, view.HitCond, view.Disabled
 	spec.Log, spec.Snapshot = view.message(), s.Snapshot && !view.Tracepoint
-	test, err := hitcount.Parse(view.HitCond, 0)
-	if err != nil {
-		return err
-	}
-	isForOneHit := false
-	if _, mayHit := test.After(view.TotalHitCount); !mayHit {
-		spec.Disabled = true
-	} else if view.TotalHitCount > 0 {
-		spec.HitCondition, isForOneHit = test.Rest(view.TotalHitCount)
-	}
-	next, _ := test.After(view.TotalHitCount)
-	if _, hasMore := test.After(next); hasMore && isForOneHit && view.Tracepoint { // it stops nobody, so it would miss passes until it was set again
-		return fmt.Errorf("lull cannot go on with this hit count after %d passes; clear the tracepoint, and set it anew", view.TotalHitCount)
-	}
+	spec.Numbered, spec.Stays = true, s.Snapshot
 	if spec.Stops() {
 		s.Log.Findings(client.PauseWarnings(ctx, s.rpc))
 	}
@@ -186,100 +167,146 @@ func (s *session) arm(ctx context.Context, b *breakpoint, view breakpointView) e
 	if err != nil {
 		return err
 	}
-	if len(render.Problems(set)) > 0 || set.Pending {
-		s.Log.Breakpoint(set)
-	}
+	s.tellOf(set)
 	s.learnPath(set)
 	view.File, view.Line, view.FunctionName = cmp.Or(view.File, s.localPath(set.File)), cmp.Or(view.Line, set.Line), set.Function
-	if len(b.fleetIDs) > 0 {
-		b.lastPasses[b.fleetID()] = view.TotalHitCount
-	}
-	b.breakpointView, b.fleetIDs, b.isEnding = view, append(b.fleetIDs, set.ID), false
-	b.earlierPasses, b.isForOneHit = view.TotalHitCount, isForOneHit || spec.Snapshot
-	b.hasHeardHit, b.wasSteppedPast, b.falsePasses = false, false, 0
+	view.TotalHitCount = 0
+	*b = breakpoint{breakpointView: view, place: b.place, fleetID: set.ID, ruledOut: map[string]bool{}}
 	return nil
 }
 
-// rearm sets again the breakpoints that the fleet no longer has. One that takes a snapshot ends with its hit, and any ends with its time or a lost session.
-// A count of passes is lost with its breakpoint, so rearm disables such a breakpoint, and fails.
-func (s *session) rearm(ctx context.Context) error {
+func (s *session) tellOf(set api.Breakpoint) {
+	if len(render.Problems(set)) > 0 || set.Pending || len(set.RuledOut) > 0 {
+		s.Log.Breakpoint(set)
+	}
+}
+
+// followFleet takes the breakpoints' counts from the fleet, and returns those that it has lost, as with their time or a lost session.
+func (s *session) followFleet(ctx context.Context) (lost []*breakpoint, _ error) {
 	list, err := api.GetBreakpoints.Call(ctx, s.rpc, api.None{})
+	if err != nil {
+		return nil, err
+	}
+	for _, b := range s.breakpoints {
+		if i := slices.IndexFunc(list.Breakpoints, func(set api.Breakpoint) bool { return set.ID == b.fleetID }); i >= 0 {
+			b.takeCount(list.Breakpoints[i])
+		} else if b.fleetID != 0 {
+			lost = append(lost, b)
+		}
+	}
+	return lost, nil
+}
+
+func (b *breakpoint) takeCount(set api.Breakpoint) {
+	b.TotalHitCount = uint64(max(b.lastNumber, set.Passes))
+}
+
+// show notes a hit that the client is shown, and returns the breakpoint as it was at that hit.
+func (b *breakpoint) show(hit api.Hit) *breakpointView {
+	b.lastNumber = max(b.lastNumber, hit.Number)
+	b.TotalHitCount = max(b.TotalHitCount, uint64(hit.Number))
+	if hit.Kind == api.HitSnapshot {
+		b.lastSnapshot, b.isChanged = hit.ID, false
+	}
+	view := b.breakpointView
+	view.TotalHitCount = cmp.Or(uint64(hit.Number), view.TotalHitCount)
+	return &view
+}
+
+// lose disables a breakpoint whose hit count has gone with it, and returns what to tell the user.
+func (s *session) lose(b *breakpoint) error {
+	s.cleared, b.fleetID, b.Disabled = append(s.cleared, b.fleetID), 0, true
+	return fmt.Errorf("breakpoint %d is now disabled, since the fleet has lost it and its count of passes, as when `lull dlv` is out of touch for 8 s; "+
+		"enable it to count from zero", b.ID)
+}
+
+// renew sets a lost breakpoint anew, unless the view needs the count that went with it.
+func (s *session) renew(ctx context.Context, b *breakpoint, view breakpointView) error {
+	if view.HitCond != "" {
+		return s.lose(b)
+	}
+	old := b.fleetID
+	if err := s.arm(ctx, b, view); err != nil {
+		return err
+	}
+	s.cleared = append(s.cleared, old)
+	s.Log.Warnf("The fleet had lost breakpoint %d. It is set anew, and counts from zero.", b.ID)
+	return nil
+}
+
+// rearm readies the breakpoints for a wait. It sets the lost ones anew, and asks for another snapshot of those that have had theirs.
+func (s *session) rearm(ctx context.Context) error {
+	lost, err := s.followFleet(ctx)
 	if err != nil {
 		return err
 	}
 	for _, b := range s.breakpoints {
-		isListed := slices.ContainsFunc(list.Breakpoints, func(set api.Breakpoint) bool { return set.ID == b.fleetID() })
-		if !isListed && !b.isEnding && s.snapshotOf(ctx, b) != "" {
-			if !b.hasHeardHit {
-				continue // until that has been shown and counted
+		switch isLost := slices.Contains(lost, b); {
+		case b.Disabled: // if it is lost, enabling it says so
+		case isLost:
+			if err := s.renew(ctx, b, b.breakpointView); b.fleetID == 0 {
+				return err
+			} else if err != nil { // which must not keep the fleet paused
+				s.Log.Warnf("Breakpoint %d has ended, and cannot be set again: %v", b.ID, err)
 			}
-			b.countHit(api.Hit{Breakpoint: b.fleetID()})
-		}
-		if _, mayHit := b.test().After(b.TotalHitCount); !mayHit || isListed && !b.isEnding {
-			continue
-		}
-		if !b.isEnding && b.HitCond != "" && !b.Disabled {
-			b.Disabled = true
-			return fmt.Errorf("breakpoint %d is now disabled, since the fleet has lost it and its count of passes, as when `lull dlv` is out of touch for 8 s; "+
-				"set it anew, or enable it to count on from %d", b.ID, b.TotalHitCount)
-		}
-		if b.isEnding && b.wasSteppedPast {
-			if b.TotalHitCount, err = s.passesOf(ctx, b, b.Cond); err != nil {
+		case b.isDue && s.Snapshot && !b.Tracepoint:
+			if err := s.send(ctx, b, api.ChangeRequest{Another: true}); err != nil {
 				return err
 			}
-		}
-		old := b.fleetID()
-		err := s.arm(ctx, b, b.breakpointView)
-		if err == nil && isListed && !s.Snapshot { // a snapshot's ends by itself
-			err = s.disarm(ctx, old)
-		}
-		if err != nil { // which must not keep the fleet paused
-			s.Log.Warnf("Breakpoint %d has ended, and cannot be set again: %v", b.ID, err)
+			b.isDue = false
 		}
 	}
+	return nil
+}
+
+// send changes a breakpoint in the fleet, which also tests again the hits that the client has not been shown.
+func (s *session) send(ctx context.Context, b *breakpoint, request api.ChangeRequest) error {
+	request.ID, request.Seen = b.fleetID, &api.Seen{Snapshot: b.lastSnapshot}
+	if s.stop != nil {
+		request.Seen.Stop = s.stop.number
+	}
+	set, err := s.fleet.Change(ctx, request)
+	if err != nil {
+		return err
+	}
+	for _, hit := range set.RuledOut {
+		b.ruledOut[hit.ID] = true
+	}
+	s.tellOf(set)
+	b.takeCount(set)
 	return nil
 }
 
 func (s *session) change(ctx context.Context, b *breakpoint, view breakpointView) error {
-	old, oldID := b.breakpointView, b.fleetID()
-	if err := s.changeInFleet(ctx, b, view); err != nil {
-		return err
+	view.File, view.Line, view.FunctionName = b.File, b.Line, b.FunctionName
+	if view.HitCondPerG {
+		return errCountPerGoroutine
 	}
-	if view.Cond != old.Cond {
-		b.hasNewCondition, b.lastWithOldCondition = true, oldID
+	if b.fleetID == 0 { // the user has been told
+		return s.arm(ctx, b, view)
 	}
-	if view.HitCond != old.HitCond {
-		b.lastWithOldCount = oldID
+	if b.Tracepoint && !view.Tracepoint && !s.Snapshot {
+		s.Log.Findings(client.PauseWarnings(ctx, s.rpc))
 	}
-	_, _ = s.nextState(ctx) // or else the next continue does that
-	return nil
-}
-
-func (s *session) changeInFleet(ctx context.Context, b *breakpoint, view breakpointView) (err error) {
-	view.File, view.Line, view.FunctionName, view.TotalHitCount = b.File, b.Line, b.FunctionName, b.TotalHitCount
-	old := b.fleetID()
-	// Only a snapshot's breakpoint tells which condition its pass met.
-	needsNewID := s.Snapshot && !view.Tracepoint && view.Cond != b.Cond
-	if view.HitCond == b.HitCond && !view.HitCondPerG && view.message() == b.message() && !needsNewID {
-		_, mayHit := b.test().After(b.TotalHitCount)
-		_, err := api.Change.Call(ctx, s.rpc, api.ChangeRequest{ID: old, Condition: &view.Cond, Disabled: new(view.Disabled || !mayHit)})
-		if err == nil {
-			b.breakpointView = view
+	err := s.send(ctx, b, api.ChangeRequest{Condition: &view.Cond, HitCondition: &view.HitCond, Log: new(view.message()), Disabled: &view.Disabled})
+	if rpc.CodeOf(err) == rpc.NotFound {
+		if lost, _ := s.followFleet(ctx); slices.Contains(lost, b) { // or else it is a name in the condition
+			return s.renew(ctx, b, view)
 		}
-		if rpc.CodeOf(err) != rpc.NotFound {
-			return err
-		}
-	}
-	if view.TotalHitCount, err = s.passesOf(ctx, b, view.Cond); err == nil {
-		err = s.arm(ctx, b, view)
 	}
 	if err != nil {
 		return err
 	}
-	return s.disarm(ctx, old)
+	b.isDue = b.isDue && !b.Tracepoint // a tracepoint that turns to snapshots waits for one already
+	view.TotalHitCount = b.TotalHitCount
+	b.breakpointView, b.isChanged = view, true
+	return nil
 }
 
 func (s *session) disarm(ctx context.Context, fleetID int) error {
+	if fleetID == 0 {
+		return nil
+	}
 	_, err := s.fleet.Clear(ctx, api.ClearRequest{ID: fleetID})
 	if rpc.CodeOf(err) == rpc.NotFound {
 		return nil
@@ -308,18 +335,19 @@ func (s *session) toggleBreakpoint(ctx context.Context, in reference) (any, erro
 func (s *session) clearBreakpoint(ctx context.Context, in reference) (any, error) {
 	b, err := s.find(in)
 	if err == nil {
-		err = s.disarm(ctx, b.fleetID())
+		err = s.disarm(ctx, b.fleetID)
 	}
 	if err != nil {
 		return nil, err
 	}
 	s.breakpoints = slices.DeleteFunc(s.breakpoints, func(other *breakpoint) bool { return other == b })
-	s.cleared = append(s.cleared, b.fleetIDs...)
+	s.cleared = append(s.cleared, b.fleetID)
 	_, _ = s.nextState(ctx) // or else the next continue does that
 	return object{"Breakpoint": b.breakpointView}, nil
 }
 
-func (s *session) getBreakpoint(_ context.Context, in reference) (any, error) {
+func (s *session) getBreakpoint(ctx context.Context, in reference) (any, error) {
+	_, _ = s.followFleet(ctx) // or else the count is the last that was heard
 	b, err := s.find(in)
 	if err != nil {
 		return nil, err
@@ -327,7 +355,8 @@ func (s *session) getBreakpoint(_ context.Context, in reference) (any, error) {
 	return object{"Breakpoint": b.breakpointView}, nil
 }
 
-func (s *session) listBreakpoints(context.Context, any) (any, error) {
+func (s *session) listBreakpoints(ctx context.Context, _ any) (any, error) {
+	_, _ = s.followFleet(ctx) // likewise
 	views := []breakpointView{}
 	for _, b := range s.breakpoints {
 		views = append(views, b.breakpointView)

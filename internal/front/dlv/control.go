@@ -148,12 +148,9 @@ func (s *session) unlocked(wait func()) {
 
 // resume ends only a stop that the client was shown, and waits for the next.
 func (s *session) resume(ctx context.Context) (state, error) {
-	s.countSteppedPasses(ctx)
 	err := s.rearm(ctx)
 	if err == nil && s.stop != nil && s.stop.number != 0 {
-		var fleet api.FleetState
-		fleet, err = api.Continue.Call(ctx, s.rpc, api.ContinueRequest{Stop: s.stop.number})
-		s.noteRunning(fleet)
+		_, err = api.Continue.Call(ctx, s.rpc, api.ContinueRequest{Stop: s.stop.number})
 	}
 	for hasAllTraces := false; err == nil; {
 		s.stop = nil
@@ -185,26 +182,27 @@ func (s *session) resume(ctx context.Context) (state, error) {
 		case hasRejoined:
 			err = s.rearm(ctx)
 		case !s.fleet.Tells(hit):
-			if b != nil {
-				err = s.noteUnshown(ctx, b, hit)
-			}
 		case b == nil:
 			if slices.Contains(s.cleared, hit.Breakpoint) {
 				s.Log.Hit(hit)
 			}
 		case hit.Kind == api.HitLog:
-			if !s.fleet.Repeats(b.lastTraces, hit) {
-				return s.traced(b, hit), nil
-			}
+			b.isDue = true // if it has turned to snapshots, a late trace may have taken their place
+			return s.traced(b, hit), nil
 		case hit.Kind == api.HitSnapshot && !hit.LetGo:
-			if s.isWanted(ctx, hit) {
+			if s.isWanted(ctx, b, hit) {
+				b.isDue = true
 				return s.arrive(ctx, api.FleetState{Hit: &hit})
 			}
-			b.isEnding = b.isEnding || hit.Breakpoint == b.fleetID()
-			err = s.rearm(ctx)
+		case b.ruledOut[hit.ID]:
 		default:
 			s.Log.Hit(hit)
-			err = s.noteUnshown(ctx, b, hit)
+			if s.Snapshot && !hit.LetGo && hit.Kind != api.HitUndecided { // it has used up the breakpoint, though it has no snapshot
+				b.isDue = true
+				if err = s.rearm(ctx); rpc.CodeOf(err) == rpc.Unavailable { // such a hit often comes of an election, which the wait outlasts
+					err = nil
+				}
+			}
 		}
 	}
 	return state{}, err
@@ -221,9 +219,6 @@ func (s *session) step(ctx context.Context, kind api.StepKind) (_ state, err err
 	}
 	if err := s.checkStop(ctx); err != nil {
 		return state{}, err
-	}
-	for _, b := range s.breakpoints {
-		b.wasSteppedPast = true
 	}
 	var fleet api.FleetState
 	request := api.StepRequest{Kind: kind, Stop: s.stop.number}
@@ -278,8 +273,7 @@ func (s *session) arrive(ctx context.Context, fleet api.FleetState) (state, erro
 	}
 	b := s.breakpointOf(*hit)
 	if b != nil && hit.Kind != api.HitStep {
-		b.countHit(*hit)
-		s.stop.thread.Breakpoint, s.stop.thread.BreakpointInfo = new(b.breakpointView), s.infoFor(ctx, b)
+		s.stop.thread.Breakpoint, s.stop.thread.BreakpointInfo = b.show(*hit), s.infoFor(ctx, b)
 	}
 	return s.state(), nil
 }
@@ -307,7 +301,6 @@ func (s *session) threadAt(hit api.Hit, sum string) thread {
 
 // traced shows a logpoint's hit as a stop at a tracepoint, from which clients continue by themselves.
 func (s *session) traced(b *breakpoint, hit api.Hit) state {
-	b.countHit(hit)
 	message := api.Variable{Name: hit.Process, Value: hit.Message, Inferred: hit.Inferred}
 	if hit.Message == "" && hit.Note != "" {
 		message.Value, message.Unavailable = hit.Note, true
@@ -315,7 +308,7 @@ func (s *session) traced(b *breakpoint, hit api.Hit) state {
 		s.Log.Hit(hit)
 	}
 	t := s.threadAt(hit, "")
-	t.Breakpoint = new(b.breakpointView)
+	t.Breakpoint = b.show(hit)
 	t.BreakpointInfo = object{"variables": []variable{asLine(message)}}
 	return stateAt(t)
 }

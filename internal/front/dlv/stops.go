@@ -79,55 +79,24 @@ func (s *session) followFailedStep(ctx context.Context) {
 	s.stop.thread.location = s.stop.selected.CurrentLoc
 }
 
-// nextState returns the fleet's state, once it has ended the unshown stops that the client no longer wants.
-// Clients build a breakpoint in several calls, and the fleet may stop before the last.
+// nextState returns the fleet's state, once it has ended any unshown stop of a breakpoint that the client has cleared.
 func (s *session) nextState(ctx context.Context) (api.FleetState, error) {
 	fleet, err := s.fleet.State(ctx)
-	for err == nil && s.ownHit(fleet) != nil && (s.stop == nil || s.stop.number != fleet.Stop) && !s.isWanted(ctx, *fleet.Hit) {
+	for err == nil && s.ownHit(fleet) != nil && (s.stop == nil || s.stop.number != fleet.Stop) && fleet.Hit.Kind == api.HitStop && slices.Contains(s.cleared, fleet.Hit.Breakpoint) {
 		s.fleet.Shows(fleet.Hit)
 		fleet, err = api.Continue.Call(ctx, s.rpc, api.ContinueRequest{Stop: fleet.Stop})
 	}
-	s.noteRunning(fleet)
 	return fleet, err
 }
 
-// noteRunning takes note if no stop is left from before a change of a condition.
-// Later stops are not judged again, since a condition may turn false between a pass and the freeze.
-func (s *session) noteRunning(fleet api.FleetState) {
-	if fleet.State == api.Running && !fleet.Stopping {
-		for _, b := range s.breakpoints {
-			b.hasNewCondition = false
+// isWanted reports whether a snapshot is to be shown. One that was being taken during a change has yet to be tested again.
+func (s *session) isWanted(ctx context.Context, b *breakpoint, hit api.Hit) bool {
+	if b.isChanged && !b.ruledOut[hit.ID] {
+		if err := s.send(ctx, b, api.ChangeRequest{}); err != nil {
+			s.Log.Warnf("Hit %s may be from before the last change of breakpoint %d, and cannot be tested again: %v", hit.ID, b.ID, err)
 		}
 	}
-}
-
-func (s *session) isWanted(ctx context.Context, hit api.Hit) bool {
-	b := s.breakpointOf(hit)
-	switch {
-	case hit.Kind != api.HitStop && hit.Kind != api.HitSnapshot:
-		return true
-	case b == nil:
-		return !slices.Contains(s.cleared, hit.Breakpoint)
-	case b.Disabled, b.Tracepoint:
-		return false
-	case hit.Breakpoint <= b.lastWithOldCount && !b.test().Met(b.lastPasses[hit.Breakpoint]):
-		return false
-	case b.Cond == "", hit.Kind == api.HitStop && !b.hasNewCondition, hit.Kind == api.HitSnapshot && hit.Breakpoint > b.lastWithOldCondition:
-		return true
-	}
-	if !s.isFalseAt(ctx, hit.ID, b.Cond) {
-		return true
-	}
-	if hit.Breakpoint == b.fleetID() && b.HitCond == "" {
-		b.falsePasses++
-	}
-	s.Log.Warnf("Hit %s is not shown: it came as the condition of breakpoint %d was set, and does not meet it.", hit.ID, b.ID)
-	return false
-}
-
-func (s *session) isFalseAt(ctx context.Context, hit, condition string) bool {
-	met, err := api.Eval.Call(ctx, s.rpc, api.EvalRequest{Scope: api.Scope{Hit: hit}, Expr: condition})
-	return err == nil && met.Value == "false"
+	return !b.ruledOut[hit.ID]
 }
 
 func (s *session) hasTracepoint() bool {

@@ -109,7 +109,7 @@ func (p *prompt) condition(ctx context.Context, args string) error {
 		return errUsage
 	}
 	if option == "hitcount" {
-		return p.recount(ctx, id, text)
+		return show(ctx, p, api.Change, api.ChangeRequest{ID: id, HitCondition: &text}, p.showNew)
 	}
 	return show(ctx, p, api.Change, api.ChangeRequest{ID: id, Condition: &text}, p.showNew)
 }
@@ -132,17 +132,6 @@ func (p *prompt) ownBreakpoint(ctx context.Context, id int) (api.Breakpoint, err
 		return own[i], nil
 	}
 	return api.Breakpoint{}, cmp.Or(err, fmt.Errorf("you have no breakpoint %d; `breakpoints` lists them", id))
-}
-
-func (p *prompt) recount(ctx context.Context, id int, test string) error {
-	if _, err := p.ownBreakpoint(ctx, id); err != nil {
-		return err
-	}
-	return show(ctx, p, api.Recount, api.RecountRequest{ID: id, HitCondition: test}, func(b api.Breakpoint) {
-		p.forget(id)
-		p.showNew(b)
-		p.out.Linef("It replaces breakpoint %d.", id)
-	})
 }
 
 func (p *prompt) forget(id int) {

@@ -13,7 +13,13 @@ import (
 func (p *Printer) Breakpoint(b api.Breakpoint) {
 	p.line(strong.of("Breakpoint %d", b.ID), plain.of(" on %s at %s%s: %s.", group(b), location(b), prefixed(" (", terms(b), ")"), armed(b)))
 	p.problems(b)
+	for _, hit := range b.RuledOut {
+		p.Linef("%s", RuledOut(hit))
+	}
 }
+
+// RuledOut tells of a hit that a change of its breakpoint has let go.
+func RuledOut(hit api.Hit) string { return fmt.Sprintf("Hit %s is not shown: %s.", hit.ID, hit.Note) }
 
 // Breakpoints writes a table of breakpoints.
 func (p *Printer) Breakpoints(breakpoints []api.Breakpoint) {
@@ -28,6 +34,8 @@ func (p *Printer) Breakpoints(breakpoints []api.Breakpoint) {
 			members = "pending"
 		} else if b.Disabled {
 			members = "disabled"
+		} else if b.Idle {
+			members = "idle"
 		}
 		if b.HitCondition != "" && b.Passes > 0 {
 			hits += " of " + Count(b.Passes, "pass")
