@@ -22,7 +22,7 @@ interface Status extends FleetState {
 interface HostStop { host: string; stop_ms: number; offset_ms: number }
 interface Breakpoint {
   id: number; group: string; location: string; file?: string; line?: number; owner: string;
-  condition?: string; capture?: boolean; snapshot?: boolean; record?: number; log?: string; mine?: boolean; trace?: string; disabled?: boolean;
+  condition?: string; capture?: boolean; snapshot?: boolean; record?: number; log?: string; mine?: boolean; trace?: string; disabled?: boolean; idle?: boolean;
   armed: number; pending?: boolean; hits: number; skipped?: number; undecided?: number; faults?: { reason: string; passes: number; members?: number }[];
   header?: string; query?: string; baggage?: string;
   hit_condition?: string; unarmed?: { process: string; reason: string }[]; unreached?: string[]; warning?: string;

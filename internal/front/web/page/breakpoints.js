@@ -15,7 +15,8 @@ export const picks = /** @type {const} */ (["header", "query", "baggage"]);
 
 /** @type {unknown} */
 let problem; // with the last attempt to clear one
-let cleared = 0;
+/** Those that the user has cleared. Their rows stay until the pointer leaves, or a second click would clear the next one. @type {Set<number>} */
+const cleared = new Set();
 
 export const readBreakpoints = () => ask("breakpoints", "breakpoints", {}, everyMs);
 
@@ -27,7 +28,7 @@ export const placeOf = (b) => (b.file && b.location !== "error" ? position(b) : 
 
 /** @param {number} id */
 async function clear(id) {
-  problem = await call("clear", { id }).then(() => { cleared = id; }, (error) => error);
+  problem = await call("clear", { id }).then(() => { cleared.add(id); }, (error) => error);
   refresh("breakpoints");
   redraw();
 }
@@ -61,13 +62,15 @@ function where(b) {
 
 /** @param {Breakpoint} b @param {boolean} isNarrow */
 function breakpointRow(b, isNarrow) {
-  const armed = b.disabled ? "disabled" : b.pending ? "pending" : `${isNarrow ? "armed in " : ""}${b.armed}`;
+  const isCleared = cleared.has(b.id);
+  const armed = b.disabled ? "disabled" : b.idle ? "idle" : b.pending ? "pending" : `${isNarrow ? "armed in " : ""}${b.armed}`;
   const hits = [
     el("a", { href: link("hits", "", { breakpoint: b.id }) }, isNarrow ? count(b.hits, "hit") : String(b.hits)),
     b.skipped ? ` (${b.skipped} skipped)` : "", b.undecided ? ` (${b.undecided} undecided)` : "",
   ];
   const mayClear = hasRole("admin") || hasRole("snapshot") && b.owner === session.user?.name;
-  const button = mayClear && el("button", { className: "small", ariaLabel: `Clear breakpoint ${b.id}`, onclick: () => clear(b.id) }, "Clear");
+  const button = mayClear && el("button",
+    { className: "small", disabled: isCleared, ariaLabel: isCleared ? `Breakpoint ${b.id} is cleared` : `Clear breakpoint ${b.id}`, onclick: () => clear(b.id) }, "Clear");
   return isNarrow
     ? row(b.id, kindMark(kindOf(b)), el("div", "wraps", where(b), el("span", "aside faint", `${b.owner}, ${armed}, `, hits)), button)
     : row(b.id, String(b.id), kindMark(kindOf(b)), b.group === "*" ? "any" : b.group, el("div", "wraps", where(b)), armed, el("div", "", hits), b.owner, button);
@@ -79,8 +82,9 @@ function breakpointRow(b, isNarrow) {
  */
 export const breakpointList = (isListed, isNarrow = false) => el("div", { id: "breakpoints", className: "scroll" },
   show(readBreakpoints(), ({ breakpoints }) => {
-    const isClearedGone = !breakpoints.some(({ id }) => id === cleared); // the user's own change shows at once
-    const listed = steady("breakpoints", `${cleared} ${isClearedGone}`, breakpoints).filter(isListed);
+    const rows = steady("breakpoints", "", breakpoints);
+    cleared.forEach((id) => rows.some((b) => b.id === id) || cleared.delete(id));
+    const listed = rows.filter(isListed);
     return listed.length === 0 ? note("None.")
       : table(isNarrow ? [] : ["ID", "Kind", "Group", "Where", "Armed", "Hits", "Owner", ""], listed.map((b) => breakpointRow(b, isNarrow)));
   }),

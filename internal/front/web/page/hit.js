@@ -27,8 +27,26 @@ let lastRead = 0;
 /** The steps of the open record. They share a name, so that going from one to the next keeps the user's place. */
 let record = { name: "", steps: /** @type {Hit[]} */ ([]) };
 
-/** The frame that was last drawn. */
-let picked = { slot: "", frames: /** @type {Frame[]} */ ([]), index: 0 };
+/** The frames of the last stacks that were drawn, so that a frame's number in one can be turned into the same call's in another. */
+const drawnStacks = /** @type {Map<string, Frame[]>} */ (new Map());
+const mostDrawnStacks = 200;
+
+/** Returns the hit that the address is of. The end of a step has an id too, though it is not stored. */
+const addressedHit = () => address().query.step || address().subject;
+
+/**
+ * Returns the address's query for a link to another hit. A frame's number means something only in its own stack, so `of` names that.
+ * @param {string} id
+ * @param {string} step is the id again, if the hit is the end of a step
+ */
+function queryFor(id, step = "") {
+  const { query } = address();
+  const of = query.of || addressedHit();
+  return Object.assign({ step }, query, { step, of: query.frame && of !== id ? of : "" }); // the step comes before its frame
+}
+
+/** Returns the address of the stop, once it has come to a hit. @param {Hit} hit @param {string} stop at which its steps began */
+const stopLink = (hit, stop) => link("stop", stop, queryFor(hit.id, hit.id === stop ? "" : hit.id));
 
 /** @param {Context} context */
 const callsTab = (context) => panel("Finished calls", el("span", "faint", "kept if the breakpoint picks its requests"),
@@ -38,12 +56,12 @@ const callsTab = (context) => panel("Finished calls", el("span", "faint", "kept 
 const otherTabs = new Map(Object.entries({ calls: callsTab, goroutines: goroutinesTab, globals: globalsTab }));
 
 /**
- * Shows wherever the fleet is stopped, through each step and each later stop. Its address names the hit, so a copy opens that later.
+ * Shows wherever the fleet is stopped, through each step and each later stop. Its address names the hit and any step, so a copy opens that later.
  * @param {string} id
  */
 export function stopView(id) {
   const current = session.state?.hit;
-  if (id && id !== addressed && id !== current?.id) {
+  if (id && id !== addressed && addressedHit() !== current?.id) {
     return draw(id, id, false);
   }
   if (current) {
@@ -52,8 +70,8 @@ export function stopView(id) {
   if (!followed) {
     return el("div", { id: "hit" }, note("The fleet is not stopped at a hit. This view will show the next stop, and follow its steps."));
   }
-  if (id !== addressed) {
-    history.replaceState(null, "", link("stop", addressed, address().query));
+  if (id !== addressed || addressedHit() !== followed.id) {
+    history.replaceState(null, "", stopLink(followed, addressed));
   }
   return draw("stop", followed.id, !current && followed.kind === "step");
 }
@@ -97,6 +115,8 @@ function draw(name, id, isGone) {
   return el("div", { id: "hit" },
     stack.hit && heading(stack.hit, isOld && stack.live ? "This is how it was last seen." : situation(stack, name)),
     own.error && failure(own.error),
+    name !== "stop" && address().query.step &&
+      el("p", "warning", "This address is of a later step, which is over and was not stored. Here is the stop at which the steps began."),
     stack.lacks?.map((lack) => el("p", "warning", `Note: ${lack}.`)),
     el("div", "tabs",
       tabs(tab, goroutine ? `Goroutine ${goroutine} of ${process}` : "", stack.live || Boolean(stack.snapshot)),
@@ -112,7 +132,7 @@ function situation({ hit, live, running }, name) {
     live ? "The request is stopped here. " : "A recording: it holds up no request. ",
     running && "Other goroutines ran while it was copied, so shared objects may be of different moments. ",
     name === "stop" && "This view follows each step and stop. ",
-    follow && el("a", { href: link("stop", "", address().query), onclick: () => { picked.slot = picked.slot.replace(name, "stop"); } }, `Follow ${now.owner}'s steps`),
+    follow && el("a", { href: link("stop", "", queryFor("")) }, `Follow ${now.owner}'s steps`),
   ];
 }
 
@@ -135,7 +155,7 @@ const heading = (hit, state) => el("div", "heading",
 function tabs(current, goroutine, hasProcesses) {
   /** @param {string} tab @param {string} text */
   const tabLink = (tab, text) =>
-    el("a", { href: here({ tab, goroutine: "", ...(goroutine && { frame: "" }) }), ariaCurrent: tab === current && !goroutine ? "page" : null }, text);
+    el("a", { href: here({ tab, goroutine: "", ...(goroutine && { frame: "", of: "" }) }), ariaCurrent: tab === current && !goroutine ? "page" : null }, text);
   return el("nav", { ariaLabel: "Parts of the hit" }, tabLink("", "Stack"), tabLink("calls", "Calls"),
     hasProcesses && [tabLink("goroutines", "Goroutines"), tabLink("globals", "Globals")],
     goroutine && el("a", { href: location.hash, ariaCurrent: "page" }, goroutine));
@@ -147,39 +167,42 @@ function stepLinks(id) {
   const { steps } = record;
   const at = steps.findIndex((step) => step.id === id);
   /** @param {number} to @param {string} text */
-  const stepLink = (to, text) => el("a", { className: "button small", href: link("hit", steps[to]?.id ?? id, address().query), ariaDisabled: String(!steps[to]) }, text);
+  const stepLink = (to, text) => el("a", { className: "button small", href: link("hit", steps[to]?.id ?? id, queryFor(steps[to]?.id ?? id)), ariaDisabled: String(!steps[to]) }, text);
   return steps.length > 1 && el("div", { id: "steps" }, stepLink(at - 1, "← Back"), ` Step ${at} of ${steps.length - 1} `, stepLink(at + 1, "Forward →"));
 }
 
 /**
  * Returns the frame that the address names, or else the stack's opening one.
- * If a step has moved the named frame, the address follows it.
- * @param {string} slot
- * @param {Stack} stack
+ * If the address has the frame's number in another stack, the same call is picked, and the address gets its number in this one.
+ * @param {Shown} stack which is still the last hit's while the address's own is read
+ * @param {{process?: string, goroutine?: number}} start
  */
-function pickedFrame(slot, { frames, opening = 0 }) {
-  if (!address().query.frame) {
-    picked = { slot, frames, index: 0 };
-    return opening || failedFrame(frames);
+function pickedFrame({ id, frames, opening = 0 }, start) {
+  /** @param {string} hit */
+  const keyOf = (hit) => `${hit} ${JSON.stringify(start)}`;
+  drawnStacks.delete(keyOf(id));
+  drawnStacks.set(keyOf(id), frames);
+  if (drawnStacks.size > mostDrawnStacks) {
+    drawnStacks.delete([...drawnStacks.keys()][0]);
   }
-  const named = numberIn("frame");
-  const index = picked.slot === slot && picked.index === named && picked.frames !== frames ? sameFrame(picked.frames, named, frames) : named;
-  if (index !== named) {
-    history.replaceState(null, "", here({ frame: index }));
+  const { frame, of } = address().query;
+  const named = frame ? drawnStacks.get(keyOf(of || addressedHit())) : undefined;
+  const index = named && (named === frames ? numberIn("frame") : sameFrame(named, numberIn("frame"), frames));
+  if (of && id === addressedHit()) {
+    history.replaceState(null, "", here({ frame: index === undefined ? "" : String(index), of: "" }));
   }
-  picked = { slot, frames, index };
-  return index;
+  return index ?? (opening || failedFrame(frames));
 }
 
 /** @param {string} slot @param {Shown} stack @param {{process?: string, goroutine?: number}} start @param {boolean} isStepOver */
 function request(slot, stack, start, isStepOver) {
   const { id, hit, frames, moment: readAt } = stack;
-  const index = pickedFrame(slot, stack);
+  const index = pickedFrame(stack, start);
   const frame = frames.at(index);
   lastRead = isStepOver ? lastRead : index;
   const tree = askAt({ slot, moment: readAt, scope: { hit: id, ...start } }, "tree", "tree", {});
   return el("div", "request",
-    panel("Stack", null, stackList(frames, index, (to, isPassing) => location[isPassing ? "replace" : "assign"](here({ frame: String(to) })))),
+    panel("Stack", null, stackList(frames, index, (to, isPassing) => location[isPassing ? "replace" : "assign"](here({ frame: String(to), of: id === addressedHit() ? "" : id })))),
     el("div", "",
       index !== lastRead ? panel("No frame", null, note("The request has gone on, and the end of a step is not stored.")) : frame && !frame.gap
         ? framePanels(frame, { slot: `${slot} ${frames.length - index} ${frame.function}`, moment: readAt, scope: { hit: id, ...start, frame: index }, isOver: isStepOver }, index === 0 ? hit?.returned : [])
