@@ -5,5 +5,6 @@
 - **Cause:** The count went with the fleet's breakpoint, which was set again without a word.
 - **Fix:** Nobody has counted the passes in the gap, so no number is right. A lost breakpoint with a hit count is disabled, and `continue` fails and says why.
 - **Cost:** That refusal also comes if the line had no pass, and after the breakpoint has expired or another client has cleared it.
-- **Left:** One that is disabled when it is lost, or is changed before the next `continue`, still counts on from the last hit that was shown.
+- **Later:** One that was disabled when it was lost, or was changed before the next `continue`, still counted on from the last hit that was shown. [The fleet now keeps the count](../fleet-keeps-counts.md), so nothing is left to count on from. The next change says that the count is lost, and the one after it counts from zero.
 - **Test:** `TestDelvesClientIsToldThatACountWasLost`.
+- **Later tests:** `TestDelvesClientIsToldOfALostCountAtItsNextChange`.

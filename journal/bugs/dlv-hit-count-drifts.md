@@ -6,3 +6,4 @@
 - **Fix:** That change is refused at once, and the breakpoint stays as it was. Counting on would need a new kind of hit count, with a phase.
 - **Cost:** A used tracepoint must be set anew to get a `%` count, unless its passes are a multiple of it.
 - **Test:** `TestATracepointIsRefusedACountThatWouldDrift`.
+- **Later:** [Breakpoints now change in place](../fleet-keeps-counts.md). A used tracepoint now takes any count. `TestDelvesUsedBreakpointTurnsToTracesAndCountsOn` replaces the test of the refusal.

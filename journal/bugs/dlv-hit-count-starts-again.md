@@ -6,3 +6,4 @@
 - **Fix:** `lull dlv` counts the earlier passes, and gives the new breakpoint what is left of the test. Passes while the fleet has no such breakpoint, as between a snapshot and the next `continue`, are not counted.
 - **Cost:** Changing a breakpoint that has a hit count waits 1.5 s for the hosts' counts.
 - **Test:** `TestDelvesHitCountsGoByAllOfABreakpointsPasses`, `TestTheRestOfATestMeetsTheSamePasses`.
+- **Later:** [Breakpoints now change in place](../fleet-keeps-counts.md). The sums of `lull dlv` are gone, and so is the test of their arithmetic.

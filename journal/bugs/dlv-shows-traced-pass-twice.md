@@ -6,3 +6,4 @@
 - **Fix:** The two hits of one trap have the same process, goroutine and time, and the second is dropped. A first try wanted equal times, but rounding leaves them 1 ns apart.
 - **Cost:** None.
 - **Test:** `TestAChangeOfABusyTracepointShowsNoPassTwice`.
+- **Later:** [Breakpoints now change in place](../fleet-keeps-counts.md). A logpoint has one version at a time, so no hit is dropped.

@@ -5,6 +5,6 @@
 - **Cause:** Once the fleet's breakpoint had had its one hit, nobody asked for its passes. Its successor went on from that hit.
 - **Fix:** It goes on counting, so a `continue` after a step asks for its passes, and so does a new hit count.
 - **Cost:** Each of those waits 1.5 s for the hosts' counts.
-- **Left:** That breakpoint has no second hit, so one that falls within a step does not stop. With no step, other requests' passes between its hit and the pause are left out.
-  Other breakpoints stop at the right passes, but [their totals lack the hits that a step took in](dlv-step-spends-counted-breakpoint.md).
+- **Later:** That breakpoint had no second hit, and passes between its hit and the pause were left out. [The fleet now keeps the count](../fleet-keeps-counts.md): the breakpoint changes its test in place, so nothing is replaced and nothing waits 1.5 s.
 - **Test:** `TestDelvesHitCountHasThePassesThatWereSteppedAfterItsHit`.
+- **Later tests:** `TestDelvesUsedBreakpointTurnsToTracesAndCountsOn`.

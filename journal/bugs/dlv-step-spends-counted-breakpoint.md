@@ -5,5 +5,6 @@
 - **Cause:** In the middle of a period, the fleet's breakpoint counts only up to the next hit. It was replaced only if that hit was shown as a stop.
 - **Fix:** A `continue` after a step asks the fleet for such a breakpoint's passes, and replaces it if its hit has gone by. So does a hit that comes as a capture, or is let go.
 - **Cost:** That `continue` waits 1.5 s for the hosts' counts.
-- **Left:** If the hit goes by while the fleet runs, passes in the moment of the replacement may be missed. The total that is shown for other breakpoints lacks the hits that a step took in.
+- **Later:** Passes during a replacement could be missed, and totals lacked the hits that a step took in. [The fleet now keeps the count](../fleet-keeps-counts.md), and each hit comes with its number.
 - **Test:** `TestDelvesHitCountGoesOnAfterAStepOntoItsHit`.
+- **Later tests:** `TestDelvesTotalHasTheHitsThatAStepTookIn`.

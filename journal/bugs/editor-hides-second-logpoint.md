@@ -6,3 +6,4 @@
 - **Fix.** An old logpoint has one successor.
 - **Cost.** None.
 - **Test.** `TestTwoLogpointsOfALineThatAreEditedTogetherBothShow`.
+- **Later:** [Breakpoints now change in place](../fleet-keeps-counts.md). No hit is dropped as a repetition any more. The test is now `TestAnEditOfALogpointChangesItInPlace`.

@@ -6,3 +6,4 @@
 - **Fix.** The adapter drops the second hit, with the code that `lull dlv` had for this. Two logpoints that both stay on a line still print each pass.
 - **Cost.** None.
 - **Test.** `TestAnEditOfALogpointShowsNoPassTwice`.
+- **Later:** [Breakpoints now change in place](../fleet-keeps-counts.md). A logpoint has one version at a time, so no hit is dropped. The test is now `TestAnEditOfALogpointChangesItInPlace`.

@@ -5,5 +5,6 @@
 - **Cause:** [The fix for Delve's client](dlv-stop-ignores-its-condition.md) was not in the adapter.
 - **Fix:** The adapter notes the stops that are listed before the change. It judges each again when its turn comes, and ends and names one whose condition is false.
 - **Cost:** One more call for each change of a condition, and a reading for each such stop.
-- **Left:** A stop that is listed only after the change began is shown. So are queued stops in the prompt, which met the condition of their time.
+- **Later:** The prompt still showed such stops, and so did an editor for one that came during the change. [The coordinator now tests them again](../fleet-keeps-counts.md) for every front end, and the adapter's code for that is gone.
 - **Test:** `TestAnEditorsNewConditionHoldsForQueuedStops`, and `TestAnEditorsNewConditionKeepsAQueuedStopThatMeetsIt` for the other verdict.
+- **Later tests:** `TestTheCommandLinesNewConditionHoldsForQueuedStops`, `TestALateStopOfAnOldConditionIsUnwanted`.
