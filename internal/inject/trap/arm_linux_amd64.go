@@ -125,6 +125,7 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 	if err != nil {
 		return err
 	}
+	p.image = img
 	program := &codeReader{image: img, exe: exe, pid: p.pid, bias: p.header.text - img.text.Addr, last: p.lastFunction}
 	defer func() { p.lastFunction = program.last }()
 	if b.HoldsReply {

@@ -44,7 +44,7 @@ type symbol struct {
 	size, name uint32
 }
 
-var images memo.Cache[*image]
+var images memo.Weak[image]
 
 func imageOf(exe *os.File) (*image, error) { return images.OfFile(exe, readImage) }
 

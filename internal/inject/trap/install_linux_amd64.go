@@ -51,7 +51,7 @@ func Install(t *tracee.Tracee, path string, hostClock clock.Stub) (*Process, err
 		return nil, fmt.Errorf("%w; then restart the service", err)
 	}
 	p := newProcess(t.Pid(), m)
-	p.unguarded = img.unguarded
+	p.image, p.unguarded = img, img.unguarded
 	h := &p.header
 	h.clockNow, h.clockHoldUntil, h.clockHold, h.clockRing = hostClock.Real, hostClock.HoldUntil, hostClock.Hold, hostClock.Ring
 	h.text, h.textBytes, h.gAt = img.text.Addr+bias, img.text.Size, img.gAt

@@ -46,6 +46,7 @@ type Process struct {
 	disarmed     map[uint32]disarmedFaults // by breakpoint
 	heap         allocator
 	trappedPage  map[uint64][]*site // each page's sites
+	image        *image             // only so that the cache keeps it; nil until an adopted process is armed
 	plugins      []*codeReader
 	losses       map[uint32]uint32 // see lossOf
 	lastFunction *function         // steps arm one function again and again
