@@ -54,9 +54,15 @@ type shotKey struct {
 
 // capture copies a pass that does not stop the fleet. Its request goes on, unless it is a logpoint's.
 func (a *hitService) capture(p *visit) {
+	p.chargeStall()
 	if !p.mayDelay(p.intent.SnapshotWait()+p.intent.ParkLimit(), p.longestPark()) {
 		p.Member.Traps.Postpone(p.Breakpoint, p.Edition, a.page.Real()+int64(delayedRest))
 		p.uncaptured(tooDelayed)
+		return
+	}
+	if rest := p.stallRest(); rest > 0 {
+		p.Member.Traps.Postpone(p.Breakpoint, p.Edition, a.page.Real()+int64(rest))
+		p.uncaptured(tooStalled)
 		return
 	}
 	if wait := a.admit(p); wait > 0 {

@@ -161,4 +161,7 @@ func (v *visit) Release() {
 		v.charge()
 	}
 	v.Thread.Release()
+	if v.chargeProcess != nil {
+		v.chargeProcess()
+	}
 }

@@ -33,6 +33,7 @@ type hitService struct {
 	delays      delay.Ledger[hostapi.Work]
 	kinDelays   delay.Ledger[kin]
 	callDelays  delay.Ledger[sender]
+	stalls      stalls
 	replyHolds  delay.Holds[heldReply]
 	lastCount   atomic.Uint64 // how many that ring had
 	lacks       lacks

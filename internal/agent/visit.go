@@ -50,6 +50,8 @@ type visit struct {
 	delayed delayed
 	// charge, if it is not nil, adds the thread's wait to its request's delay. See mayDelay.
 	charge func()
+	// chargeProcess likewise adds it to its process's. See chargeStall.
+	chargeProcess func()
 
 	glance      *glance // nil unless it may yet be a snapshot with no pause
 	whyNoGlance string

@@ -67,6 +67,14 @@ func (p *passage) spend(cost time.Duration, now time.Time) {
 	p.paid = owe(p.paid, now, cost, quietPerSecond, quietBurst+time.Second)
 }
 
+// IsQuiet reports whether a breakpoint is exempt from the host's budgets now.
+func (g *Governor) IsQuiet(breakpoint Key) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.meter.Now()
+	return g.isQuiet(g.account(breakpoint, now), now)
+}
+
 func (g *Governor) isQuiet(a *account, now time.Time) bool {
 	return until(a.paid, now) < quietBurst && until(g.quiet, now) < hostQuietBurst-time.Second
 }

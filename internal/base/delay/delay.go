@@ -30,14 +30,30 @@ func (l *Ledger[Request]) Owed(r Request, now time.Duration) time.Duration {
 	return l.debts[r].at(now)
 }
 
-// Charge adds a wait. Time that an earlier wait has covered counts once, as when several breakpoints share a line.
-func (l *Ledger[Request]) Charge(r Request, from, to time.Duration) {
+// Charge adds a wait, and returns how much of it is new. Time that an earlier wait has covered counts once, as when several breakpoints share a line.
+func (l *Ledger[Request]) Charge(r Request, from, to time.Duration) (added time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sweep(from)
 	if last := l.debts[r]; to > last.asOf {
-		l.debts[r] = debt{last.at(from) + to - max(from, last.asOf), to}
+		added = max(0, to-max(from, last.asOf))
+		l.debts[r] = debt{last.at(from) + added, to}
 	}
+	return added
+}
+
+// Add adds an amount that no other wait covers.
+func (l *Ledger[Request]) Add(r Request, amount, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sweep(now)
+	last := l.debts[r]
+	l.debts[r] = debt{last.at(now) + amount, max(now, last.asOf)}
+}
+
+// UntilWithin returns how long a request must run before it owes no more than a limit.
+func (l *Ledger[Request]) UntilWithin(r Request, limit, now time.Duration) time.Duration {
+	return max(0, l.Owed(r, now)-limit) * repayment
 }
 
 // sweep forgets, now and then, the requests that owe nothing. It needs l.mu.

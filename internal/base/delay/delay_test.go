@@ -52,3 +52,15 @@ func TestASumFromElsewhereForgivesNoLaterWait(t *testing.T) {
 		}
 	}
 }
+
+func TestAmountsAddUpThoughTheyOverlap(t *testing.T) {
+	var l Ledger[string]
+	if first, again := l.Charge("seat", 100, 110), l.Charge("seat", 100, 112); first != 10 || again != 2 {
+		t.Errorf("a wait added %v, and %v as it was charged again", first, again)
+	}
+	l.Add("process", 30, 100)
+	l.Add("process", 30, 100)
+	if rest := l.UntilWithin("process", 50, 100); l.Owed("process", 100+rest) != 50 || l.UntilWithin("process", 60, 100) != 0 {
+		t.Errorf("it owes %v, and must rest for %v", l.Owed("process", 100), rest)
+	}
+}

@@ -32,7 +32,7 @@ type program struct {
 
 	text, functions, funcData uint64
 	types, typesEnd, module   uint64
-	allGoroutines             uint64
+	allGoroutines, maxProcs   uint64
 	phase, cycles             uint64 // of the collector; cycles is 0 in a plain build
 	seeds                     keyhash.Seeds
 	stateNames                goruntime.StateNames
@@ -66,7 +66,7 @@ func (c *copying) mayLearn(bytes int) bool {
 	return !c.tables.failed && !c.limit.Spent() && c.learnt.bytes.Add(int64(entryBytes+bytes)) <= most
 }
 
-var programs memo.Cache[*program]
+var programs memo.Weak[program]
 
 func readProgram(exe io.ReaderAt) (*program, error) {
 	file, err := elf.NewFile(exe)
@@ -128,7 +128,7 @@ func (p *program) findTables(file *elf.File) error {
 	}
 	const maps = "internal/runtime/maps." // since Go 1.27
 	all := append([]place{
-		{"runtime.lullCycles", &p.cycles},
+		{"runtime.lullCycles", &p.cycles}, {"runtime.gomaxprocs", &p.maxProcs},
 		{"runtime.gStatusStrings", &p.stateNames.Statuses}, {"runtime.waitReasonStrings", &p.stateNames.Reasons},
 		{"runtime.useAeshash", &p.seeds.UsesAES}, {"runtime.aeskeysched", &p.seeds.Schedule}, {"runtime.hashkey", &p.seeds.Fallback},
 		{maps + "MinAeshashSize", &p.seeds.UsesAES}, {maps + "UseAeshash", &p.seeds.UsesAES}, {maps + "aeskeysched", &p.seeds.Schedule}, {maps + "hashkey", &p.seeds.Fallback},
