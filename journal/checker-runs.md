@@ -206,7 +206,7 @@ Each storm ran once, and so did that tester's driver. No checker was changed.
 | Run | Flags | Cause |
 |---|---|---|
 | Seed 41, with 50 faults | `skew-failing` 70 times, by up to 21.6 ms | [An agent and the leader were lost together](bugs/lost-agent-and-leader-pass-tolerance.md). It is open. |
-| Seed 42, with 32 faults | `recordings` and `commands`, for one hit | [The leader was killed while that snapshot was `storing`](bugs/read-snapshot-goes-with-leader.md). It is open. |
+| Seed 42, with 32 faults | `recordings` and `commands`, for one hit | [The leader was killed while that snapshot was `storing`](bugs/read-snapshot-goes-with-leader.md). It was fixed later. |
 | The driver, with 93 faults | A `disable` and a `condition` failed, and did not say that they might have taken effect | Neither was sent, so lull was right |
 
 Both commands went to a lone coordinator. One met "connection reset by peer" as that was killed. The other's TLS handshake ran out of time while it was stopped.

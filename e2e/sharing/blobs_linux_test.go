@@ -3,6 +3,7 @@ package sharing
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -10,7 +11,6 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
 )
@@ -106,7 +106,8 @@ func TestASnapshotThatWasReadWhileStoringOutlivesItsLeader(t *testing.T) {
 	c.Admin.Do("break", "counter", "main.serve", "--snapshot")
 	<-c.send(0, "word", "")
 	hit := awaitHits(c.Admin, 1)[0]
-	if shown := rig.Ask[api.Stack](c.Admin, "stack", "--hit", hit.ID); len(shown.Frames) == 0 || !shown.Hit.Storing {
+	shown := rig.Ask[api.Stack](c.Admin, "stack", "--hit", hit.ID)
+	if len(shown.Frames) == 0 || !shown.Hit.Storing {
 		t.Fatalf("with no second copy, its stack is %+v, of the hit %+v", shown.Frames, shown.Hit)
 	}
 	rig.Check(t, leader.LoseDisk())
@@ -121,8 +122,10 @@ func TestASnapshotThatWasReadWhileStoringOutlivesItsLeader(t *testing.T) {
 		hit = list.Hits[0]
 		return hit.Kept && !hit.Storing || hit.LetGo && hit.Note != ""
 	})
-	_, err := c.Run(t.Context(), "stack", "--hit", hit.ID)
-	knownbug.Expect(t, "read-snapshot-goes-with-leader", err)
+	c.awaitPrint(hit.ID, "word")
+	if got := rig.Ask[api.Stack](c.Admin, "stack", "--hit", hit.ID); !reflect.DeepEqual(got.Frames, shown.Frames) {
+		t.Errorf("its stack was %+v, and is %+v", shown.Frames, got.Frames)
+	}
 }
 
 func TestADiscardedSnapshotDoesNotComeBack(t *testing.T) {

@@ -70,7 +70,8 @@ func TestASnapshotThatIsLostBeforeItIsStoredSaysSo(t *testing.T) {
 		list, _ := fleettest.Ask[api.HitList](t.Context(), u.Client, "hits", "--breakpoint", fmt.Sprint(hit.Breakpoint)) // it fails until each host has called
 		return len(list.Hits) == 1 && !list.Hits[0].Kept && !list.Hits[0].Storing && list.Hits[0].Note == "no snapshot was kept: the coordinator restarted"
 	})
-	u.Refused("the coordinator restarted", "stack", "--hit", hit.ID)
+	u.Refused("the coordinator restarted", "goroutines", "--hit", hit.ID)
+	has(t, rig.Ask[api.Stack](u, "stack", "--hit", hit.ID).Hit.Note, "no snapshot was kept: the coordinator restarted")
 	equal(t, "the next one's note, though the lost copy filled the buffer", awaitStored(u, a.take(u, 8, "router", route, "--snapshot")).Note, "")
 }
 

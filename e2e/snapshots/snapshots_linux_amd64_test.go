@@ -266,9 +266,10 @@ func TestASnapshotThatCannotBeStoredSaysSo(t *testing.T) {
 	u := a.Admin
 	hit := awaitStored(u, a.take(u, 1, "router", route, "--snapshot"))
 	has(t, hit.Note, "no snapshot was kept", "quota")
-	for _, command := range []string{"stack", "steps", "goroutines"} {
+	for _, command := range []string{"steps", "goroutines"} {
 		u.Refused("quota", command, "--hit", hit.ID)
 	}
+	has(t, u.Do("stack", "--hit", hit.ID), "quota", "main.router", "main.front")
 	u.Do("break", "router", route)
 	answer := a.ask(2)
 	u.Wait()

@@ -16,11 +16,9 @@ import (
 )
 
 func (a *host) partOf(m *members.Member, copied *image.Image) image.Part {
-	return image.Part{
-		Caller: copied.Chain.Token.Caller, Above: copied.Chain.Token.Above,
-		Incarnation: m.Incarnation, Process: m.Name, Group: m.Group, Host: a.uplink.HostName(),
-		Build: copied.Build, Image: copied.Pack(), Running: copied.Running, CutShort: copied.CutShort,
-	}
+	part := copied.Part()
+	part.Incarnation, part.Process, part.Group, part.Host = m.Incarnation, m.Name, m.Group, a.uplink.HostName()
+	return part
 }
 
 func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) (hostapi.Copied, error) {
@@ -48,12 +46,8 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 			return reply, trap.ErrExited
 		case errors.Is(err, token.ErrReturned) && request.Stop != "" && !frozen: // the pause may have lapsed, and the reply have come since
 			reply.Part.Gap = string(api.GapTooLate)
-		case errors.Is(err, token.ErrReturned):
-			reply.Part.Gap = string(api.GapReturned)
-		case errors.Is(err, copier.ErrMoved):
-			reply.Part.Gap = string(api.GapTooLate)
-		case errors.Is(err, token.ErrShared), errors.Is(err, token.ErrNotWoven):
-			reply.Part.Gap = string(api.GapUntraced)
+		case members.GapOf(err) != "":
+			reply.Part.Gap = string(members.GapOf(err))
 		default:
 			return reply, err
 		}

@@ -147,11 +147,14 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 		background.Go(func() { c.readers.KeepChild(running, config.Home, config.Reader) })
 	}
 	context.AfterFunc(leading, func() {
-		if term.Ctx.Err() == nil && !term.IsAlone() { // the fleet goes on, and so do its users
-			c.pauses.KeepStopForShutdown(ctx)
+		hasNextTerm := term.Ctx.Err() != nil
+		if !hasNextTerm && !term.IsAlone() { // the fleet goes on, and so do its users
+			hasNextTerm = true
+			c.pauses.KeepStopForShutdown(db)
+			c.taking.Drain(ctx)
 		}
 		end()
-		if shown, _ := c.floor.Hits(); shown == nil || term.Ctx.Err() == nil { // or else the next term keeps that stop
+		if shown, _ := c.floor.Hits(); shown == nil || !hasNextTerm { // or else the next term keeps that stop
 			c.pauses.ResumeForShutdown()
 		}
 		stop()

@@ -90,7 +90,7 @@ func (e *entry) beats(other *entry) bool { return slices.Compare(e.rank(), other
 func (e *entry) rank() []int {
 	return []int{
 		count(e.Verdict == Unmet), count(e.Kind != api.HitUndecided), count(!e.Uncounted), count(!e.Storing),
-		count(e.StackBytes > 0), count(!e.Skipped), e.Revision, count(e.Kind == api.HitStop || e.Kind == api.HitSnapshot), e.Passes,
+		count(e.StackBytes > 0 && !e.Skipped), count(!e.Skipped), e.Revision, count(e.Kind == api.HitStop || e.Kind == api.HitSnapshot), e.Passes,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
@@ -140,6 +141,8 @@ type DumpRequest struct {
 	MayPreview bool `json:"may_preview,omitempty"`
 	// ReadSoon says that the copy may be read before it is stored.
 	ReadSoon bool `json:"read_soon,omitempty"`
+	// StackLinks asks for the process's parts of the snapshot's stack: one for each call that it waits on. The zero link stands for the hit, or for G.
+	StackLinks []token.Link `json:"stack_links,omitempty"`
 }
 
 // Dumped answers a DumpRequest.
@@ -154,6 +157,8 @@ type Dumped struct {
 	Build target.BuildID `json:"build,omitempty"`
 	Lacks string         `json:"lacks,omitempty"`
 	Hit   *target.Thread `json:"hit,omitempty"` // the thread of the start's hit
+	// Stack has the parts that StackLinks asked for, with no names. They are of the same moment as the copy.
+	Stack []image.Part `json:"stack,omitempty"`
 	// NeedsPause says that a pause would mend what it lacks.
 	NeedsPause bool `json:"needs_pause,omitempty"`
 	// Surveyed is set for a request that has a Step.
@@ -184,10 +189,18 @@ type Taken struct {
 	Note  string `json:"note,omitempty"`
 	// Storing says that it is not safe yet, so the other fields may still change.
 	Storing bool `json:"storing,omitempty"`
+	// Stack is set while it is not safe. It is stored with the hit, and is what remains if the snapshot is lost.
+	Stack image.Stack `json:"stack,omitempty"`
 }
 
 // Of returns a hit's record with this outcome.
 func (t Taken) Of(record HitRecord) HitRecord {
 	record.Note, record.Skipped, record.Storing, record.LetGo = t.Note, !t.Kept, t.Storing, t.LetGo
+	switch {
+	case t.Kept && !t.Storing: // the snapshot has the stack, which must go when that is discarded
+		record.Stack, record.Builds, record.Revision = nil, nil, 0
+	case t.Stack != nil:
+		record.Stack, record.Builds, record.Revision = t.Stack.Bytes(), t.Stack.Builds(), t.Stack.Images()
+	}
 	return record
 }

@@ -34,6 +34,8 @@ type Image struct {
 	Plugins []uint64 `cbor:"20,keyasint,omitempty"`
 	// Thread is the thread at a breakpoint. It is nil for a caller.
 	Thread *Thread `cbor:"3,keyasint,omitempty"`
+	// Start is the address of the first goroutine, if that is neither at a breakpoint nor a caller.
+	Start uint64 `cbor:"33,keyasint,omitempty"`
 	// Busy has the threads of the request's other goroutines that a pause found running, and Detours is for them.
 	Busy    []Thread `cbor:"31,keyasint,omitempty"`
 	Detours Detours  `cbor:"32,keyasint,omitempty"`

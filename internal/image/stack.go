@@ -30,6 +30,14 @@ type Part struct {
 	CutShort bool `cbor:"21,keyasint,omitempty"`
 }
 
+// Part returns the image as a part that lacks only its link and its process's names.
+func (m *Image) Part() Part {
+	return Part{Caller: m.Chain.Token.Caller, Above: m.Chain.Token.Above, Build: m.Build, Image: m.Pack(), Running: m.Running, CutShort: m.CutShort}
+}
+
+// MaxStackBytes, of packed images, keeps a stack within what a report can carry.
+const MaxStackBytes = 2 * MaxSize
+
 // A Stack is a hit's own part, and then its callers'.
 type Stack []Part
 

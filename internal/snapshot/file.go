@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/weighed"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
@@ -70,6 +72,16 @@ type Member struct {
 	Lacks   string      `json:"lacks,omitempty"`
 	// Gap stands for a process of which there is no dump.
 	Gap api.Gap `json:"gap,omitempty"`
+	// Stack has its parts of the hit's stack, if its dump was lost after those could have been shown.
+	Stack image.Stack `json:"stack,omitempty"`
+}
+
+// Member returns the one with an incarnation, or else a gap.
+func (m *Moment) Member(incarnation uint64) Member {
+	if i := slices.IndexFunc(m.Members, func(member Member) bool { return member.Process.Incarnation == incarnation }); i >= 0 {
+		return m.Members[i]
+	}
+	return Member{Gap: api.GapNotKept}
 }
 
 // ID is that of the first hit.
@@ -77,19 +89,19 @@ func (m *Manifest) ID() string { return m.Moments[0].Hit.ID }
 
 // Builds returns the builds that are needed to read the snapshot.
 func (m *Manifest) Builds() []string {
-	return m.distinct(func(p api.Process) string { return p.Build })
+	return m.distinct(func(m Member) (string, bool) { return m.Process.Build, m.Gap == "" || m.Stack != nil })
 }
 
 // Processes returns the names of those that were copied.
 func (m *Manifest) Processes() []string {
-	return m.distinct(func(p api.Process) string { return p.Name })
+	return m.distinct(func(m Member) (string, bool) { return m.Process.Name, m.Gap == "" })
 }
 
-func (m *Manifest) distinct(of func(api.Process) string) (list []string) {
+func (m *Manifest) distinct(of func(Member) (value string, counts bool)) (list []string) {
 	seen := map[string]bool{}
 	for _, moment := range m.Moments {
 		for _, member := range moment.Members {
-			if value := of(member.Process); member.Gap == "" && !seen[value] {
+			if value, counts := of(member); counts && !seen[value] {
 				list, seen[value] = append(list, value), true
 			}
 		}

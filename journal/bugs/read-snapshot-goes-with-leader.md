@@ -6,15 +6,23 @@ Found by the checker, in `verify storm` with seed 42 at c9f43fae. It flagged `re
 The next list of hits, 4.5 s after the reading, said "no snapshot was kept: the coordinator restarted". So did `lull stack` at the end of the run. No list had called the snapshot stored.
 
 **Cause.** A snapshot with no pause can be read as soon as its processes have forked, and is safe only once two coordinators have its file. Only the leader knows which forks make up that file.
-A snapshot's stack is not stored apart from the file, as a stop's is. So the stack goes too, though the hosts may be sound.
+A snapshot's stack was not stored apart from the file, as a stop's is. So the stack went too, though the hosts were sound.
 
-Nothing confirmed was lost: [the manual](../../docs/snapshots.md) states this for `storing`, and `lull stack` prints a note that a crash may lose the stack.
-The checker asks for more. It wants every stack that was shown to last, and it was left so. Any storm that kills the leader in that moment is flagged again.
+**Options.**
 
-**Not tried.** Each way out is a new mechanism, or removes a feature:
+| Way | Why not, or its cost |
+|---|---|
+| The next leader finishes the job from the hosts' forks | The job would have to be in the log before the hit is listed. It does nothing for a lost host. |
+| A reading waits for the disk | A large or far snapshot would be unreadable for seconds, or for as long as no second coordinator takes it. |
+| Capture the running process before it forks | The request waits longer, and the stack is of another moment than the snapshot. |
+| A reader notes the bytes that it reads for the stack | Listing a hit would wait for a reader. |
+| **Each host makes its images from the fork** | One walk of 96 KiB for each process on the stack, after the request has gone on. The images travel to the hit's host and back. |
 
-- The next leader could finish the job from the hosts' forks. The job would have to be in the log before the hit is listed, and hosts now drop what they kept for another leader.
-- The stack's images could be stored with the hit, as for a stop. The rest of the snapshot would still be lost.
-- A reading could wait for the disk. A large or far snapshot would then be unreadable for seconds, or for as long as no second coordinator takes it.
+**Fix.** The reply that says a process is copied carries its images, made from the fork, or in the pause (`agent/lend/stacks.go`). The agent lists the hit with them, so they are in the commit that lists it.
+The first reading of the stack waits up to 1 s for a second copy of the binaries, as a stop's does. Once the snapshot is safe the hit is listed again without the images, so that `discard` and expiry still leave no memory behind.
 
-**Test.** `TestASnapshotThatWasReadWhileStoringOutlivesItsLeader` in e2e/sharing is an expected failure, with the storm's message.
+The first version lost frames in another way, which a reading of the checker showed. If a caller's host is lost while the snapshot is `storing`, the rest is stored, and the hit then gave up its images. Such a caller's images now go into the snapshot's file.
+
+**What remains.** The rest of a snapshot is still lost with its leader, and its hit says so. A record is not shown until its job has waited 10 s for a second disk. Past that it is shown as `storing`, with no images.
+
+**Tests.** `TestASnapshotThatWasReadWhileStoringOutlivesItsLeader` in e2e/sharing. `TestALostSnapshotLeavesTheStackThatAStopHas` and `TestACallerThatIsLostWhileStoringKeepsItsFramesUntilTheSnapshotIsDiscarded` in e2e/snapshots.

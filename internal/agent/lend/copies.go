@@ -186,6 +186,13 @@ func (a *Copies) dump(ctx context.Context, request hostapi.DumpRequest) (hostapi
 	if request.ReadSoon {
 		looking.Go(func() { ahead, _ = a.Look(ctx, hostapi.LookRequest{Start: request.Start, Follow: aheadSize}) }) // it only saves round trips
 	}
+	var parts []image.Part
+	looking.Go(func() {
+		copied, err := during(a.Members, at, func(m *members.Member) ([]image.Part, error) { return stackParts(m, nil, hit, request), nil })
+		if err == nil { // or else the whole copy fails too
+			parts = copied
+		}
+	})
 	c, err := a.leases.lendBest(request, at, func() (*dump.Copy, error) {
 		if c := a.takeEarly(earlyKey{at, last}); c != nil {
 			return c, nil
@@ -197,7 +204,9 @@ func (a *Copies) dump(ctx context.Context, request hostapi.DumpRequest) (hostapi
 	if err == nil && request.Record != "" {
 		a.setBase(key, &base{Copy: c, moment: moment})
 	}
-	return a.dumped(request, c, hit, err)
+	reply, err := a.dumped(request, c, hit, err)
+	reply.Stack = parts
+	return reply, err
 }
 
 func (a *Copies) dumped(request hostapi.DumpRequest, c *dump.Copy, hit *target.Thread, err error) (hostapi.Dumped, error) {

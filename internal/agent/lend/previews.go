@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
@@ -52,7 +53,7 @@ func (a *Copies) beginPreview(g *namedGlimpse, start hostapi.Start) *preview {
 }
 
 // dumpGlanced is Dump for a process that has been glanced at. It may have ended since.
-func (a *Copies) dumpGlanced(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
+func (a *Copies) dumpGlanced(ctx context.Context, request hostapi.DumpRequest) (reply hostapi.Dumped, _ error) {
 	g := a.glances.use(request.Name)
 	if g == nil {
 		return hostapi.Dumped{}, errGlanceGone
@@ -61,6 +62,13 @@ func (a *Copies) dumpGlanced(ctx context.Context, request hostapi.DumpRequest) (
 	if g.hit != nil {
 		request.G = g.hit.Registers.G()
 	}
+	var parts []image.Part
+	var copying sync.WaitGroup
+	copying.Go(func() { parts = g.stackParts(request) })
+	defer func() {
+		copying.Wait()
+		reply.Stack = parts
+	}()
 	if !request.MayPreview { // so nobody waits for it
 		a.awaitPace(ctx, 0)
 	} else if p := a.beginPreview(g, request.Start); p != nil {

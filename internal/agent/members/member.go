@@ -146,6 +146,19 @@ func (m *Member) CopyCaller(link token.Link, options copier.Options) (*image.Ima
 	return p.Link(link, options)
 }
 
+// GapOf returns the gap that an error of CopyCaller stands for, or "" if it is a failure.
+func GapOf(err error) api.Gap {
+	switch {
+	case errors.Is(err, token.ErrReturned):
+		return api.GapReturned
+	case errors.Is(err, copier.ErrMoved):
+		return api.GapTooLate
+	case errors.Is(err, token.ErrShared), errors.Is(err, token.ErrNotWoven):
+		return api.GapUntraced
+	}
+	return ""
+}
+
 // MayCall reports whether a member can turn up as a caller in another's stack.
 func (m *Member) MayCall() bool {
 	if m.Local == nil {

@@ -22,6 +22,7 @@ type Backlog struct {
 	tickets  map[*Ticket]bool
 	hosts    map[string]*Host // those that have work
 	readable map[string]*Readable
+	movedAt  time.Time // the latest of any host's
 }
 
 // A Ticket is the place in the queue of one moment of a snapshot. Every host serves tickets in the same order.
@@ -139,6 +140,14 @@ func (h *Host) Moved() {
 	h.backlog.mu.Lock()
 	defer h.backlog.mu.Unlock()
 	h.movedAt = time.Now()
+	h.backlog.movedAt = h.movedAt
+}
+
+// MovedAt returns when a part of a copy last left any host.
+func (b *Backlog) MovedAt() time.Time {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.movedAt
 }
 
 // StillFor returns how long the host has been trying to send copies with no progress. With none to send, it counts from since.

@@ -1,7 +1,10 @@
 package backlog
 
 import (
+	"sync"
+
 	"lull.example/lull/internal/coordinator/snapshots"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/snapshot"
 )
@@ -11,6 +14,10 @@ type Readable struct {
 	// Draft is its unfinished file. Only its Name, Owner and Readers may be used.
 	Draft  *snapshots.Kept
 	Moment snapshot.Moment
+	// Stack is stored with its hit meanwhile. It is nil if the hit's own process gave no image.
+	Stack image.Stack
+	// StackStored lets the first reading of the stack wait for that.
+	StackStored sync.Once
 	// Locate says where one of its processes is now. A copy leaves its host only once this gives the file.
 	Locate func(incarnation uint64) (readerapi.Kept, error)
 }

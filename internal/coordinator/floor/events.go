@@ -180,6 +180,8 @@ type (
 	}
 	// Stranded keeps the stop that the last leader showed, while its hosts still stand still.
 	Stranded struct{ Hit *Hit }
+	// Inherited says how the last leader's pause ended, unless this one has had anything to say.
+	Inherited struct{ Notice string }
 	// Unclaimed ends a pause that a host began, if no hit has come of it.
 	Unclaimed struct{ Pause uint32 }
 	// Stopped must follow the effect Stop, before any other event. Pause is 0 if stops are off.

@@ -194,6 +194,13 @@ func (m *Machine) rescueStranded(hit *Hit) {
 	m.version++
 }
 
+func (m *Machine) inherit(notice string) {
+	if m.pause == 0 && m.notice == "" {
+		m.notice = notice
+		m.version++
+	}
+}
+
 func keepingNotice(hit *Hit) string { return "; its stop is being kept, as hit " + hit.ID + "." }
 
 func (m *Machine) copied(e Copied) {

@@ -161,6 +161,8 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.endHarmfulPause(e)
 	case Stranded:
 		m.rescueStranded(e.Hit)
+	case Inherited:
+		m.inherit(e.Notice)
 	case Unclaimed:
 		m.resumeUnclaimed(e.Pause)
 	case Keep:

@@ -23,8 +23,6 @@ const (
 	strandedLimit = 3 * time.Second
 	// stragglerLimit is how long the copying waits for hosts that are not known to have a part of the request.
 	stragglerLimit = 200 * time.Millisecond
-	// shutdownLimit is how long a leader that is shut down may take to keep its stop.
-	shutdownLimit = 5 * time.Second
 )
 
 type shownStop struct {
@@ -34,13 +32,17 @@ type shownStop struct {
 
 var shownStops = store.Table[shownStop]("shown-stop")
 
-const shownKey = "shown"
+// The keys of the stop that is shown, and of the one that a leader began to keep as it was shut down.
+const shownKey, partingKey = "shown", "parting"
 
 // GuardStops keeps the stop that the last leader left, and then stores which stop is shown, until ctx ends.
 func (c *Service) GuardStops(ctx context.Context, db *store.DB) {
 	stored, _ := shownStops.Load(db, shownKey) // the disk reports its own trouble
 	if stored.Hit.ID != "" {
 		go c.keepStranded(ctx, stored)
+	}
+	if parting, _ := shownStops.Load(db, partingKey); parting.Hit.ID != "" { // likewise
+		go c.reportParting(ctx, db, parting.Hit.ID)
 	}
 	for {
 		c.Floor.AwaitState(ctx, func(state api.FleetState) bool {
@@ -81,17 +83,26 @@ func (c *Service) keepStranded(ctx context.Context, stop shownStop) {
 	}
 }
 
-// KeepStopForShutdown ends the pause if a stop is shown, and waits until that stop is kept as a snapshot.
-func (c *Service) KeepStopForShutdown(ctx context.Context) {
-	if hit, _ := c.Floor.Hits(); hit == nil {
+// KeepStopForShutdown ends any pause, and begins to keep its stop as a snapshot. The next leader says what came of that.
+func (c *Service) KeepStopForShutdown(db *store.DB) {
+	if hit, _ := c.Floor.Hits(); hit != nil {
+		db.Post(func(tx *store.Tx) { shownStops.Put(tx, partingKey, shownStop{hit.Hit, hit.At}) }, func(error) {}) // the disk reports its own trouble
+	}
+	c.Floor.Tell(floor.Evict{Match: func(floor.Holder) bool { return true }, Why: shutdownNote, Vanished: true})
+}
+
+// reportParting says whether the last leader kept its stop. It may have been killed before it had.
+func (c *Service) reportParting(ctx context.Context, db *store.DB, hit string) {
+	kept, err := c.Stacks.Stored(ctx, hit)
+	if err != nil { // the term has ended
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, shutdownLimit)
-	defer cancel()
-	job := c.Floor.Tell(floor.Evict{Match: func(floor.Holder) bool { return true }, Why: shutdownNote, Vanished: true}).Job
-	if job != nil {
-		_, _ = job.Await(ctx) // the stop still has its recorded stack
+	outcome := "; its stop was kept, and reads with --hit " + hit
+	if kept == nil {
+		outcome = "; no snapshot of its stop is here, so hit " + hit + " has only its recorded stack"
 	}
+	c.Floor.Tell(floor.Inherited{Notice: "the pause ended, because " + shutdownNote + outcome})
+	db.Post(func(tx *store.Tx) { shownStops.Put(tx, partingKey, shownStop{}) }, func(error) {}) // or else it is said again
 }
 
 const shutdownNote = "the coordinator was shut down"

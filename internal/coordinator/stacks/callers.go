@@ -49,6 +49,9 @@ func (c Scene) readStack(ctx context.Context, start hostapi.Start, detail api.De
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	readAt := func(start hostapi.Start) (api.Segment, error) {
+		if part, found := c.lostCaller(start.Link); found {
+			return c.readPart(ctx, part, detail)
+		}
 		return ReadIn(ctx, c, readerapi.Segment, start.Incarnation, hostapi.SegmentRequest{Start: start, Detail: detail, Frozen: c.copies.await(ctx, start.Link)})
 	}
 	var failures sync.Map // by link, of a snapshot's reader, which is no gap in the snapshot

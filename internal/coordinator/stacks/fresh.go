@@ -8,6 +8,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/target"
@@ -208,4 +209,21 @@ func (f *Fresh) get(ctx context.Context, hit string) image.Stack {
 		return s.awaitCopy(ctx)
 	}
 	return nil
+}
+
+// awaitStoredStack is showFrames for a snapshot that is not safe yet, whose stack its agent stores with the hit.
+func (c *Service) awaitStoredStack(early *backlog.Readable) {
+	const period = 5 * time.Millisecond
+	ctx, cancel := context.WithTimeout(c.Ctx, storePatience)
+	defer cancel()
+	hit := early.Moment.Hit
+	for hit.Breakpoint != 0 && ctx.Err() == nil { // one with no breakpoint is stored before anyone learns its id
+		if record, _ := c.Hits.Recording(hit.ID); record.Kind == api.HitSnapshot {
+			break
+		}
+		notify.Sleep(ctx, period)
+	}
+	for _, build := range early.Stack.Builds() {
+		_ = c.Readers.Secure(ctx, target.BuildID(build)) // it is shown as storing in any case
+	}
 }

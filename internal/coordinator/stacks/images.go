@@ -17,12 +17,8 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-const (
-	// copyPatience is how long a caller's host has to answer. It includes the time for that host to stop.
-	copyPatience = 2 * time.Second
-	// maxStackBytes, of packed images, keeps a stack within what a report can carry.
-	maxStackBytes = 2 * image.MaxSize
-)
+// copyPatience is how long a caller's host has to answer. It includes the time for that host to stop.
+const copyPatience = 2 * time.Second
 
 // CopyCallers passes each caller's image from its host to the hit's, unread. A captured request's reply waits for this.
 func (c *Service) CopyCallers(ctx context.Context, request hostapi.CallersRequest) (hostapi.CallerList, error) {
@@ -101,7 +97,7 @@ func (c *Service) copyingWalk(ctx context.Context, purpose hostapi.Purpose) *wal
 		if part.Gap == string(api.GapReturned) && purpose.Stop != "" && c.parked(purpose.Stop) == nil { // it was read in a later pause
 			part.Gap = string(api.GapTooLate)
 		}
-		if part.Link = link; size.Add(int64(len(part.Image))) > maxStackBytes {
+		if part.Link = link; size.Add(int64(len(part.Image))) > image.MaxStackBytes {
 			part.Image, part.Gap = nil, string(api.GapUnreachable)
 		}
 		return copied, hostapi.Origin{Caller: part.Caller, Above: part.Above, Missing: part.Image == nil}

@@ -43,21 +43,41 @@ func (c *Service) openRecording(ctx context.Context, id string, detail api.Detai
 		}
 		err = rpc.Errorf(rpc.NotFound, "hit %s has no stack: %s", id, cmp.Or(record.Note, reason))
 	}
+	if err == nil && record.Kind == api.HitSnapshot {
+		if record.Storing { // its host has not said that the rest is lost
+			r.Hit.Storing, r.Hit.Note = false, cmp.Or(c.noteOfEnded(ctx, id), "its snapshot is gone")
+		}
+		r.Lacks = []string{r.Hit.Note}
+	}
 	if err == nil {
 		var missing string
 		if slices.ContainsFunc(stack, func(part image.Part) bool { return part.Image != nil && !c.Readers.Has(part.Build) }) {
 			missing = c.Recovery.MissingBuilds(ctx) // first, so that it holds for what is read
 		}
 		err = r.read(ctx, stack, func(part image.Part) (api.Segment, error) {
-			segment, err := reach.ReadImage(ctx, c.Reach, readerapi.ImageSegment, part, detail)
+			segment, err := c.readPart(ctx, part, detail)
 			if missing != "" && rpc.CodeOf(err) == rpc.NotFound { // it is no gap yet
 				err = rpc.Errorf(rpc.Unavailable, "hit %s cannot be read yet: %s", id, missing)
 			}
 			return segment, err
 		})
+		if record.Kind == api.HitSnapshot && record.Breakpoint == 0 {
+			r.Opening = stitch.OwnFrame(r.Frames)
+		}
 		r.Hit.Storing = r.Hit.Storing || len(c.Blobs.Unstored(stack.Builds())) > 0
 	}
 	return r, err
+}
+
+// readPart returns the frames in a part's image.
+func (c *Service) readPart(ctx context.Context, part image.Part, detail api.Detail) (api.Segment, error) {
+	segment, err := reach.ReadImage(ctx, c.Reach, readerapi.ImageSegment, part, detail)
+	for i := range segment.Frames {
+		if frame := &segment.Frames[i]; frame.Gap == "" {
+			frame.Process, frame.Group, frame.Host = part.Process, part.Group, part.Host
+		}
+	}
+	return segment, err
 }
 
 // RecordedProcesses returns the incarnations of those that have frames in a hit's stored stack, if it has one.
@@ -94,9 +114,8 @@ func (r *recording) read(ctx context.Context, stack image.Stack, segmentOf func(
 			return err
 		}
 		r.Running = r.Running || part.Running
-		for j := range results[i].Frames {
-			if frame := &results[i].Frames[j]; frame.Gap == "" {
-				frame.Process, frame.Group, frame.Host = part.Process, part.Group, part.Host
+		for _, frame := range results[i].Frames {
+			if frame.Gap == "" {
 				r.parts[frame.Place] = part
 			}
 		}

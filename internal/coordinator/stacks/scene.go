@@ -180,18 +180,11 @@ func (s Scene) start() hostapi.Start {
 	return hostapi.Start{Incarnation: s.Moment.Incarnation, Hit: s.Moment.Thread.Hit.Seq}
 }
 
-func (s Scene) member(incarnation uint64) snapshot.Member {
-	if i := slices.IndexFunc(s.Moment.Members, func(m snapshot.Member) bool { return m.Process.Incarnation == incarnation }); i >= 0 {
-		return s.Moment.Members[i]
-	}
-	return snapshot.Member{Gap: api.GapNotKept}
-}
-
 func (s Scene) Find(incarnation uint64) api.Process {
 	if s.Kept == nil {
 		return s.Hosts.Find(incarnation).Process
 	}
-	return s.member(incarnation).Process
+	return s.Moment.Member(incarnation).Process
 }
 
 // processNames lists the processes that a snapshot has.
@@ -242,7 +235,7 @@ func (s Scene) gapFor(ctx context.Context, link token.Link, err error) (api.Segm
 		}
 		return gap, nil
 	}
-	switch member := s.member(incarnation); {
+	switch member := s.Moment.Member(incarnation); {
 	case member.Gap != "":
 		return stitch.Missing(member.Gap, member.Process.Name), nil
 	case rpc.CodeOf(err) != rpc.Failed:
@@ -260,7 +253,7 @@ func ReadIn[Request, Reply any](ctx context.Context, s Scene, method rpc.Method[
 		reply, err = reach.Read(ctx, s.Reach, method, s.Hosts.Find(incarnation), request)
 		return reply, cmp.Or(s.checkStill(), err)
 	}
-	member := s.member(incarnation)
+	member := s.Moment.Member(incarnation)
 	if member.Gap != "" {
 		return reply, errNotKept
 	}

@@ -105,6 +105,9 @@ func (c *Service) findStack(ctx context.Context, request api.StackRequest) (r re
 		if !r.in.isAtBreakpoint() {
 			r.Opening = stitch.OwnFrame(r.Frames)
 		}
+		if early := r.in.early; err == nil && early != nil && early.Stack != nil {
+			early.StackStored.Do(func() { c.awaitStoredStack(early) })
+		}
 		return r, err
 	}
 	hit, err := c.liveHit(request.Hit)

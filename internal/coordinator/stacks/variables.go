@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 )
@@ -51,6 +52,9 @@ func (c *Service) GetLocals(ctx context.Context, request api.LocalsRequest) (api
 	if !stack.Live && !stack.Snapshot {
 		return stack.locals(ctx, c, frame)
 	}
+	if part, found := stack.in.lostCallerAt(frame.Place); found {
+		return reach.ReadImage(ctx, c.Reach, readerapi.ImageLocals, part, frame.Place)
+	}
 	return ReadIn(ctx, stack.in, readerapi.Locals, frame.Place.Incarnation, frame.Place)
 }
 
@@ -59,13 +63,17 @@ func (c *Service) Eval(ctx context.Context, request api.EvalRequest) (api.Variab
 	if err != nil {
 		return api.Variable{}, err
 	}
+	question := readerapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page}
 	if frame.Place.Message != 0 {
-		return readSender(ctx, c, readerapi.ImageEval, frame.Place, readerapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page})
+		return readSender(ctx, c, readerapi.ImageEval, frame.Place, question)
 	}
 	if !stack.Live && !stack.Snapshot {
 		return stack.eval(ctx, c, frame, request)
 	}
-	return ReadIn(ctx, stack.in, readerapi.Eval, frame.Place.Incarnation, readerapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page})
+	if part, found := stack.in.lostCallerAt(frame.Place); found {
+		return reach.ReadImage(ctx, c.Reach, readerapi.ImageEval, part, question)
+	}
+	return ReadIn(ctx, stack.in, readerapi.Eval, frame.Place.Incarnation, question)
 }
 
 func (c *Service) Set(ctx context.Context, request api.SetRequest) (api.Variable, error) {

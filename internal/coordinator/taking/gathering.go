@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
@@ -38,7 +39,8 @@ type gathering struct {
 	mu      sync.Mutex
 	members map[uint64]*copied
 	thread  target.Thread
-	lacks   string // a part that a host did not give
+	parts   []image.Part // of its stack, in no order
+	lacks   string       // a part that a host did not give
 }
 
 // A copied process is one that has been asked for.
@@ -117,6 +119,9 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 		g.members[id] = c.(*copied)
 	}
 	if g.members[id] != nil {
+		if g.isReadEarly() && !request.Link.IsZero() {
+			g.walk.work.Go(func() { g.copyCaller(ctx, process, request.Link) })
+		}
 		return
 	}
 	c := &copied{Resident: process, name: cmp.Or(request.Name, rand.Text()), moved: make(chan struct{})}
@@ -125,6 +130,7 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 		c.base = last.(*copied)
 	}
 	request.HasBuild, request.ReadSoon = g.Readers.Has(process.Build), g.isReadEarly()
+	request.StackLinks = g.stackLinks(request.Start)
 	request.Request, request.Taker = g.name, g.takerName()
 	request.Name, request.Record, request.Follows = c.name, g.record, c.base != nil
 	g.walk.work.Go(func() {
@@ -140,6 +146,7 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
+		g.parts, request.StackLinks = append(g.parts, reply.Stack...), nil
 		if reply.Hit != nil {
 			g.thread = *reply.Hit
 		}

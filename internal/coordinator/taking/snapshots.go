@@ -56,7 +56,7 @@ func (c *Service) awaitReadableHit(ctx context.Context, hit string) (hostapi.Tak
 		_ = notify.Await(ctx, readable.(chan struct{})) // AwaitStored meets any error
 	}
 	if r := c.Backlog.Find(hit); r != nil {
-		return hostapi.Taken{Kept: true, Storing: true, Note: r.Moment.Hit.Note, LetGo: r.Moment.Hit.LetGo}, nil
+		return hostapi.Taken{Kept: true, Storing: true, Note: r.Moment.Hit.Note, LetGo: r.Moment.Hit.LetGo, Stack: r.Stack}, nil
 	}
 	return c.awaitOutcome(ctx, hit)
 }
@@ -89,12 +89,16 @@ func (c *Service) awaitOutcome(ctx context.Context, hit string) (hostapi.Taken, 
 	}
 	c.Snapshots.TakeArrivals(c.Blobs.Arrivals()) // the last leader may have stored it
 	if kept := c.Snapshots.Find(hit); kept != nil {
-		return hostapi.Taken{Kept: true, Storing: !c.IsSafe(kept), Note: kept.Moments[0].Hit.Note, LetGo: kept.Moments[0].Hit.LetGo}, nil
+		taken := hostapi.Taken{Kept: true, Storing: !c.IsSafe(kept), Note: kept.Moments[0].Hit.Note, LetGo: kept.Moments[0].Hit.LetGo}
+		if taken.Storing {
+			taken.Stack = c.stackOf(hit)
+		}
+		return taken, nil
 	}
 	if failure == nil { // it has been discarded since
 		return hostapi.Taken{Kept: true}, nil
 	}
-	return hostapi.Taken{Note: "no snapshot was kept: " + failure.Error(), LetGo: isFault(failure)}, ctx.Err()
+	return hostapi.Taken{Note: "no snapshot was kept: " + failure.Error(), LetGo: isFault(failure), Stack: c.stackOf(hit)}, ctx.Err()
 }
 
 // isFault reports whether a snapshot was lost with a daemon, a host or a pause, or to others that were being stored. The next one may then do better, as it would not on a full disk.
@@ -147,8 +151,7 @@ func (c *Service) AwaitStoring(ctx context.Context) []string {
 	awaited := c.unstored()
 	for len(awaited) > 0 && ctx.Err() == nil {
 		notify.Sleep(ctx, period)
-		left := c.unstored()
-		awaited = slices.DeleteFunc(awaited, func(hit string) bool { return !slices.Contains(left, hit) })
+		awaited = c.stillUnstored(awaited)
 	}
 	return awaited
 }
@@ -226,6 +229,7 @@ type Service struct {
 
 	copying   sync.Map // by hit, a channel that is closed once its snapshot can be read
 	sightings sync.Map // of *sighting, by name, until their verdicts
+	stacks    sync.Map // of image.Stack, by hit; see stackOf
 	known     knownChunks
 	delays    delay.Ledger[hostapi.Work]
 	naming    sync.Once
@@ -258,6 +262,11 @@ func (c *Service) Discard(ctx context.Context, request api.HitRequest) (api.Snap
 		return api.Snapshot{}, err
 	}
 	about := c.Snapshots.Describe(kept)
+	if record, _ := c.Hits.Recording(kept.ID()); record.Kind == api.HitSnapshot && record.Stack != nil { // its host has yet to hear that it was stored
+		if err := c.Hits.Keep(record.Host, hostapi.Taken{Kept: true, Note: about.Hit.Note, LetGo: about.Hit.LetGo}.Of(record)); err != nil {
+			return api.Snapshot{}, err
+		}
+	}
 	for owner := kept.Owner; kept != nil && kept.Owner == owner && err == nil; kept = c.Snapshots.Find(request.Hit) { // and any that it was about to replace
 		err = c.Snapshots.Remove(kept, access.CallerOf(ctx).Name, "discard snapshot")
 	}

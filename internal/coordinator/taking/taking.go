@@ -15,6 +15,7 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/snapshot"
 )
@@ -39,7 +40,8 @@ type taking struct {
 	held      time.Duration
 	latest    *gathering // the last that was begun
 	moments   []*gathering
-	isRetaken bool // see review
+	stack     image.Stack // of the first, if that can be read early
+	isRetaken bool        // see review
 	moves     sync.WaitGroup
 	last      sync.Map // of *copied, by incarnation
 
@@ -144,6 +146,7 @@ func (t *taking) Store(ctx context.Context, store floor.Store) (api.Hit, error) 
 	defer t.cancel()
 	defer context.AfterFunc(ctx, t.cancel)()
 	defer t.closeReadable()
+	defer t.forgetStackSoon()
 	s, isSighted := t.job.Hit.Reading.(*sighting)
 	if isSighted {
 		err := t.copySighted(s)
@@ -203,7 +206,9 @@ func (t *taking) show(g *gathering) (hide func()) {
 	t.review(&moment.Hit, []snapshot.Moment{moment}, lack{})
 	t.audit([]snapshot.Moment{moment})
 	locate := func(incarnation uint64) (readerapi.Kept, error) { return g.members[incarnation].locate(draft) }
-	return t.Backlog.Show(&backlog.Readable{Draft: draft, Moment: moment, Locate: locate})
+	t.stack = g.stack(moment)
+	t.stacks.Store(t.job.Hit.ID, t.stack)
+	return t.Backlog.Show(&backlog.Readable{Draft: draft, Moment: moment, Stack: t.stack, Locate: locate})
 }
 
 func (t *taking) audit(moments []snapshot.Moment) {
@@ -256,6 +261,7 @@ func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
 		return api.Hit{}, errors.New("nothing was copied")
 	}
 	first := &kept.Moments[0]
+	t.keepLostCallers(first)
 	replaced := t.Snapshots.Find(t.job.Hit.ID) // a stop may be kept again, with a variable set since
 	kept.Held, kept.Private = t.held, t.job.Kind == api.JobRescue && (replaced == nil || replaced.Private)
 	t.review(&first.Hit, kept.Moments, ofSteps)

@@ -26,7 +26,7 @@ func (c *copying) goroutinesOf(thread uint64) (all []goroutine) {
 func (c *copying) addBusy(g goroutine) {
 	const threadBytes, threadStackBytes = 2 << 10, 32 << 10 // cover a runtime.m, and a signal stack
 	if c.frozen == nil {
-		if c.frozen, _ = c.mem.Frozen(); c.frozen == nil {
+		if c.frozen, _ = c.threads(); c.frozen == nil {
 			return // it runs again
 		}
 	}
@@ -68,7 +68,7 @@ func (c *copying) addBusyThreads(m *image.Image) error {
 	if c.frozen == nil {
 		return nil
 	}
-	if _, err := c.mem.Frozen(); err != nil {
+	if _, err := c.threads(); err != nil {
 		return ErrMoved
 	}
 	m.Busy, m.Detours = c.busy, c.mem.Detours()

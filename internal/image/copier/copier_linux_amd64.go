@@ -25,7 +25,8 @@ type Process struct {
 	pid     int
 	mem     *target.Local // stays with this run, even if the pid is reused
 	bias    uint64
-	remains pages // nil but in the result of afterExit
+	remains pages  // nil but in the result of afterExit or In
+	still   *Still // nil but in the result of In
 
 	arenaTable  atomic.Uint64
 	madeMethods sync.Map // see dynamicTypeOf
@@ -395,7 +396,7 @@ func (p *Process) tryLink(link token.Link, options Options, lastTry bool) (*imag
 	}
 	defer c.end()
 	if c.records == nil {
-		_, err := p.mem.CallRecords(p.mem)
+		_, err := p.mem.CallRecords(p.now())
 		return nil, cmp.Or(err, ErrMoved)
 	}
 	chain, err := c.records.Resolve(link)
@@ -428,7 +429,7 @@ func (p *Process) tryLink(link token.Link, options Options, lastTry bool) (*imag
 		if !isWhole(stacks) {
 			return ErrMoved
 		}
-		records, err := p.mem.CallRecords(&overlay{&c.again, callBytes, c.callLimit.Reader(p.mem)})
+		records, err := p.mem.CallRecords(&overlay{&c.again, callBytes, c.callLimit.Reader(p.now())})
 		if err != nil {
 			return err
 		}

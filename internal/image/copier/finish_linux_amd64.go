@@ -70,7 +70,7 @@ func (c *copying) finish(m *image.Image, options Options, readAgain bool, stays 
 	if err := c.addBusyThreads(m); err != nil {
 		return nil, err
 	}
-	identity := c.mem.IdentityNow()
+	identity := c.identity()
 	m.Clock = identity.Clock
 	m.Build, m.Entry, m.Plugins, m.Running = string(identity.Build), identity.Entry, identity.Plugins, !options.Frozen
 	c.isStill = options.Frozen && readAgain

@@ -20,7 +20,7 @@ func (p *Process) AtCopy(m *image.Image, detail api.Detail) (api.Segment, error)
 	var first []api.Frame
 	var err error
 	chain := m.Chain
-	if m.Thread != nil {
+	if m.Thread != nil || m.Start != 0 {
 		first, chain, err = p.atCopiedHit(m, detail)
 	} else if chain.Sent != nil {
 		first, err = p.sentFrames(chain.Sent)
@@ -40,7 +40,7 @@ func (p *Process) ChainOf(m *image.Image) (token.Chain, error) {
 }
 
 func (p *Process) atCopiedHit(m *image.Image, detail api.Detail) (frames []api.Frame, chain token.Chain, err error) {
-	st, err := p.stillAtHit(trap.Hit{})
+	st, err := p.firstStillIn(m)
 	if err != nil {
 		return nil, chain, err
 	}
@@ -49,4 +49,15 @@ func (p *Process) atCopiedHit(m *image.Image, detail api.Detail) (frames []api.F
 		return nil
 	})
 	return frames, chain, err
+}
+
+func (p *Process) firstStillIn(m *image.Image) (*still, error) {
+	if m.Start == 0 {
+		return p.stillAtHit(trap.Hit{})
+	}
+	s, err := p.tables()
+	if err != nil {
+		return nil, err
+	}
+	return p.stillOf(s, m.Start, m.Goroutine)
 }

@@ -151,6 +151,15 @@ func (g *Glance) Close() {
 	}
 }
 
+// HasLostFork reports whether the glance had a fork that has since ended. From then on ReadAt gives only the pages that were kept.
+func (g *Glance) HasLostFork() bool {
+	if g.fork == nil || g.fork.isWhole() {
+		return false
+	}
+	g.fork.end()
+	return true
+}
+
 // ReadAt reads by the process's addresses.
 func (g *Glance) ReadAt(buf []byte, addr int64) (n int, _ error) {
 	for n < len(buf) {
@@ -160,7 +169,7 @@ func (g *Glance) ReadAt(buf []byte, addr int64) (n int, _ error) {
 			continue
 		}
 		private := without([]image.Range{{Addr: at, Size: uint64(len(buf) - n)}}, g.unforked)
-		if g.fork == nil || len(private) == 0 || private[0].Addr != at {
+		if g.fork == nil || g.fork.life.Err() != nil || len(private) == 0 || private[0].Addr != at {
 			return n, target.ErrNotCaptured
 		}
 		memory, err := g.fork.memory()

@@ -86,6 +86,7 @@ spec:
       labels: {lull.example/part: coordinator, lull.example/coordinator: {{ $name }}}
     spec:
       serviceAccountName: lull-coordinator
+      terminationGracePeriodSeconds: 300 # a leader first stores the snapshots that are on their way
       {{- include "lull.placement" $ | nindent 6 }}
       affinity:
         podAntiAffinity:

@@ -1,0 +1,55 @@
+package lend
+
+import (
+	"cmp"
+
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/image/copier"
+	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
+)
+
+// stackParts copies a member's parts of a snapshot's stack, which are stored ahead of the rest. With no still, the member must be frozen.
+func stackParts(m *members.Member, still *copier.Still, hit *target.Thread, request hostapi.DumpRequest) (parts []image.Part) {
+	p, err := m.Copier()
+	if err != nil || len(request.StackLinks) == 0 { // the stack then has a gap
+		return nil
+	}
+	if still != nil {
+		p = p.In(*still)
+	}
+	copyAt := func(link token.Link, options copier.Options) (*image.Image, error) {
+		switch {
+		case !link.IsZero():
+			return p.Link(link, options)
+		case hit != nil:
+			return p.Thread(*hit, options)
+		}
+		return p.Goroutine(request.G, options)
+	}
+	for _, link := range request.StackLinks {
+		var part image.Part
+		if copied, err := copyAt(link, copier.Options{Size: image.StopSize, Frozen: true}); err == nil {
+			part = copied.Part()
+		} else {
+			part.Gap = string(cmp.Or(members.GapOf(err), api.GapNotKept))
+		}
+		part.Link = link
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+// stackParts is that for a glimpse. What a fork gives as it ends may be wrong.
+func (g *namedGlimpse) stackParts(request hostapi.DumpRequest) []image.Part {
+	copyAll := func() []image.Part {
+		return stackParts(g.member, &copier.Still{Memory: g.Glance, Identity: g.rest.Identity, Threads: g.rest.Threads}, g.hit, request)
+	}
+	if parts := copyAll(); !g.HasLostFork() {
+		return parts
+	}
+	return copyAll() // from the pages that were read beside it
+}

@@ -1,0 +1,46 @@
+package taking
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"lull.example/lull/internal/base/notify"
+)
+
+// drainStall is how long a leader that is shut down waits for snapshots whose storing makes no progress.
+const drainStall = 10 * time.Second
+
+// Drain waits until the snapshots that are being stored now are safe or have failed, since they would end with this leader.
+// Their size does not matter: it gives up only if nothing is moving, either from a host or to another coordinator.
+func (c *Service) Drain(ctx context.Context) {
+	const period = 50 * time.Millisecond
+	awaited, movedAt := c.unstored(), time.Now()
+	if len(awaited) > 0 {
+		slog.Info("waiting for snapshots to be stored before shutting down", "hits", awaited)
+	}
+	for len(awaited) > 0 && ctx.Err() == nil {
+		if slices.ContainsFunc(awaited, c.isBeingMirrored) {
+			movedAt = time.Now()
+		}
+		if min(time.Since(movedAt), time.Since(c.Backlog.MovedAt())) > drainStall {
+			slog.Warn("shutting down with snapshots that cannot be stored", "hits", awaited)
+			return
+		}
+		notify.Sleep(ctx, period)
+		awaited = c.stillUnstored(awaited)
+	}
+}
+
+// isBeingMirrored reports whether a hit's snapshot is on this disk, and on its way to another with no fault so far.
+func (c *Service) isBeingMirrored(hit string) bool {
+	kept := c.Snapshots.Find(hit)
+	files, _ := c.Blobs.Storing()
+	return kept != nil && files > 0 && c.Blobs.Problem(kept.Name, kept.Builds()) == nil
+}
+
+func (c *Service) stillUnstored(hits []string) []string {
+	left := c.unstored()
+	return slices.DeleteFunc(hits, func(hit string) bool { return !slices.Contains(left, hit) })
+}
