@@ -68,3 +68,18 @@ func TestACallerThatIsLostWhileStoringKeepsItsFramesUntilTheSnapshotIsDiscarded(
 		u.Refused("is gone", "stack", "--hit", id)
 	}
 }
+
+func TestALostSnapshotWithNoBreakpointLeavesItsStack(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{CoordinatorArgs: []string{"--snapshot-disk", "64KB"}}, 0)
+	u := a.Admin
+	var taken api.Taken
+	rig.Until(t, "a snapshot is read before the quota refuses it", func() (isTaken bool) {
+		var err error
+		taken, err = fleettest.Ask[api.Taken](t.Context(), u.Client, "snapshot", "--group", "router")
+		return err == nil
+	})
+	rig.Until(t, "it is lost", func() bool { return strings.Contains(u.Do("hits"), "no snapshot was kept") })
+	stack := rig.Ask[api.Stack](u, "stack", "--hit", taken.Hit.ID)
+	equal(t, "the frame at which it opens", stack.Frames[stack.Opening].Function, "main.main")
+}

@@ -1,6 +1,7 @@
 package copier
 
 import (
+	"cmp"
 	"io"
 
 	"lull.example/lull/internal/image"
@@ -35,13 +36,16 @@ func (p *Process) Thread(thread target.Thread, options Options) (*image.Image, e
 	return p.copyThread(thread.Copied(), nil, options, func() bool { return true })
 }
 
-// Goroutine copies the goroutine at an address of a still or a frozen process, and those that wait for it.
+// Goroutine copies the goroutine at an address of a still or a frozen process, and those that wait for it. Zero stands for the main goroutine.
 func (p *Process) Goroutine(addr uint64, options Options) (*image.Image, error) {
 	c, err := p.begin(p.readLive, options, sharedAtHit)
 	if err != nil {
 		return nil, err
 	}
 	defer c.end()
+	if addr == 0 { // the runtime lists that first
+		addr = c.tables.word(c.tables.word(c.allGoroutines + c.bias))
+	}
 	g := c.readGoroutine(&c.data, addr)
 	if g.id != 0 && g.waits() {
 		c.stacks = append(c.stacks, c.readStack(g, nil))
@@ -52,7 +56,9 @@ func (p *Process) Goroutine(addr uint64, options Options) (*image.Image, error) 
 		return nil, ErrMoved
 	}
 	m := &image.Image{Start: addr, Goroutine: int64(g.id)}
-	if err := c.trace(m, g, c.stacks[0], false); err != nil {
+	searched := *c.stacks[0]
+	searched.thread = cmp.Or(searched.thread, new(image.Thread)) // one that waits has nothing in registers
+	if err := c.trace(m, g, &searched, false); err != nil {
 		return nil, err
 	}
 	c.addChain(m.Chain, addr, true)
