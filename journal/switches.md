@@ -20,6 +20,7 @@ The other default was not measured for these. Each is off because it needs a fac
 | Switch | What the other default would do |
 |---|---|
 | `coordinator --alone` | A coordinator that is only cut off would lead a second fleet, without what the other two confirmed ([replicated-log](replicated-log.md)). |
+| `coordinator --found-three` | A first try on one machine would wait for a second coordinator ([founding-as-three](founding-as-three.md)). The manual and the chart turn this on. |
 | `coordinator --recover`, which is hidden | It would end every user's ticket and clear counted breakpoints, before anyone could put the newer disk back. `lull up` has no operator, so it turns this on. |
 | `coordinator --gone-check`, `--tls-cert` | There is none: only the operator has the [program](gone-hosts.md) or the [certificate](page-as-debugger.md#the-operators-certificate). |
 | `coordinator --no-reader` | A fleet would need a second command before its first breakpoint. The systemd units turn this on, so that the reader can run out of memory by itself. |

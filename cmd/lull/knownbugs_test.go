@@ -30,11 +30,11 @@ func markedBugs(t *testing.T) (bugs []string) {
 
 // A fix removes its bug's expected failure. This finds the lists that still have the bug.
 func TestKnownIssuesAreTheBugsThatTestsExpect(t *testing.T) {
-	texts := pages("docs/known-issues.md", "journal/README.md")
+	texts := pages("docs/known-issues.md", "docs/limits.md", "journal/README.md")
 	_, open, _ := strings.Cut(texts["journal/README.md"], "\n### Open\n")
 	open, _, _ = strings.Cut(open, "\n#")
 	rows := strings.Join(matches(`(?m)^(\|.*)`, texts["docs/known-issues.md"]), "\n")
-	marked := markedBugs(t)
+	marked, limits := markedBugs(t), matches(`bugs/([\w-]+)\.md`, texts["docs/limits.md"])
 	for place, text := range map[string]string{"docs/known-issues.md": rows, "the open bugs in journal/README.md": open} {
 		listed := matches(`bugs/([\w-]+)\.md`, text)
 		for _, bug := range listed {
@@ -43,7 +43,7 @@ func TestKnownIssuesAreTheBugsThatTestsExpect(t *testing.T) {
 			}
 		}
 		for _, bug := range marked {
-			if !slices.Contains(listed, bug) {
+			if !slices.Contains(listed, bug) && !slices.Contains(limits, bug) { // a test may also show a limit
 				t.Errorf("a test expects %s to fail. Add it to %s, or make that an ordinary test.", bug, place)
 			}
 		}

@@ -82,6 +82,7 @@ func TestCoordinatorsThatJoinAnOldDiskAdmitUsersOnlyIfItsHostIsForgotten(t *test
 				}
 				return strings.Contains(err.Error(), "waits for h2")
 			})
+			c.Admin.Refused("earlier hosts (h2", "invite", "--user", "bob")
 			if isForgotten {
 				c.Admin.Do("forget", "h2")
 				rig.Until(t, "the user is admitted", func() bool { return refusal() == nil })

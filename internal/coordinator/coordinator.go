@@ -49,6 +49,9 @@ type Config struct {
 	Advertise string // where others reach it, if not at Listen
 	// Join is a ticket of the fleet that this coordinator belongs to. Without one, an empty home founds a fleet.
 	Join string
+	// FoundThree founds a fleet whose coordinators never confirm alone, so that no old disk of the founder's can. It is off because
+	// such a fleet answers nothing until its second coordinator has joined. Turn it on wherever there will be three. See journal/founding-as-three.md.
+	FoundThree bool
 	// Restore is a backup to start from.
 	Restore string
 	// Alone brings back a fleet that has no quorum, from this home's own state. It is off because whatever only the other coordinators

@@ -158,7 +158,7 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 	case logErr == nil:
 		err = fmt.Errorf("%s is missing, and this is one of several coordinators; add --join with a ticket from `lull invite --coordinator`", h.Identity())
 	default:
-		founds, err = true, restore.Found(db)
+		founds, err = true, restore.Found(db, m.config.FoundThree)
 	}
 	if err != nil {
 		return err
@@ -169,6 +169,9 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 	}
 	if err != nil {
 		return err
+	}
+	if isOfThree, _ := store.Read(db, replica.IsFoundedAsThree); m.config.FoundThree && join == nil && !isOfThree {
+		return fmt.Errorf("%s already has a fleet, which was not founded as three; start it without --found-three, and add the others with --join", h)
 	}
 	if join != nil && join.Coordinator != m.issuer.Identity.Fingerprint {
 		return fmt.Errorf("%s is the home of another fleet's coordinator than the ticket's; set %s to an empty folder", h, home.Variable)

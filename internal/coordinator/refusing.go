@@ -17,7 +17,7 @@ import (
 	"lull.example/lull/internal/coordinator/roster"
 )
 
-// serveTerm runs the coordinator, or refuses in its place if the state is outdated. The member begins another term when it returns.
+// serveTerm runs the coordinator, or refuses in its place if it must not confirm alone or the state is outdated. The member begins another term when it returns.
 func (m *member) serveTerm(shutdown context.Context, term *replica.Term) error {
 	ctx, end := context.WithCancel(shutdown)
 	defer end()
@@ -25,6 +25,13 @@ func (m *member) serveTerm(shutdown context.Context, term *replica.Term) error {
 	defer m.floor.Store(nil)
 	defer m.hosts.Store(nil)
 	defer m.keepDoubt.Store(nil)
+	lacksCompany, err := term.LacksCompany()
+	if err != nil {
+		return err
+	}
+	if lacksCompany {
+		return m.awaitCompany(ctx, term)
+	}
 	why, err := store.Read(term.DB, restore.Outdated)
 	if err != nil {
 		return err
@@ -45,20 +52,15 @@ func (m *member) serveTerm(shutdown context.Context, term *replica.Term) error {
 func (m *member) refuse(ctx context.Context, term *replica.Term, why string) (err error) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	_ = restore.NoteOutdated(term.DB, why) // on a full disk, the hosts say so again after a restart
-	audit := &access.Audit{DB: term.DB}
+	_ = restore.NoteOutdated(term.DB, why)             // on a full disk, the hosts say so again after a restart
 	term.DB.Post(restore.NoteAuditEnd, func(error) {}) // the disk reports its own trouble
-	audit.Salvage()
 	m.mayBeOld = true
-	m.keepDoubt.Store(new(func() error { return nil })) // the state itself says that it is old
-	tickets := &access.Tickets{Issuer: m.issuer, Recoveries: new(roster.Recoveries)}
-	tickets.Orders, err = intents.Open(term.DB, tickets.OwnFleet(), tickets.TagKey())
+	inviter, err := m.openInviter(term)
 	if err != nil {
 		return err
 	}
-	tickets.RecallRevocations()
-	inviter := &admin.Service{Address: m.address, Term: term, DB: term.DB, Tickets: tickets, Audit: audit}
-	refusal := &restore.Refusal{Why: why, DB: term.DB, Tickets: tickets, Invite: inviter.Invite, Done: end, IsAlone: m.IsAlone(), HasTicket: m.config.Join != ""}
+	inviter.Audit.Salvage()
+	refusal := &restore.Refusal{Why: why, DB: term.DB, Tickets: inviter.Tickets, Invite: inviter.Invite, Done: end, IsAlone: m.IsAlone(), HasTicket: m.config.Join != ""}
 	hasLeftGroup := len(m.config.Home.Coordinators(m.issuer.Identity.Fingerprint)) > 1 // yet it was started with neither log nor ticket
 	refusal.OthersAreLost = m.config.Alone || m.config.Recover || hasLeftGroup
 	routes := refusal.Routes()
@@ -77,6 +79,18 @@ func (m *member) refuse(ctx context.Context, term *replica.Term, why string) (er
 	}()
 	m.front.serve(ctx, term, routes)
 	return nil
+}
+
+// openInviter prepares a term that makes some tickets and does nothing else. Its state itself says why, so it has no doubt to pass on.
+func (m *member) openInviter(term *replica.Term) (_ *admin.Service, err error) {
+	m.keepDoubt.Store(new(func() error { return nil }))
+	tickets := &access.Tickets{Issuer: m.issuer, Recoveries: new(roster.Recoveries)}
+	tickets.Orders, err = intents.Open(term.DB, tickets.OwnFleet(), tickets.TagKey())
+	if err != nil {
+		return nil, err
+	}
+	tickets.RecallRevocations()
+	return &admin.Service{Address: m.address, Term: term, DB: term.DB, Tickets: tickets, Audit: &access.Audit{DB: term.DB}}, nil
 }
 
 // onceSure adds to a guard that a coordinator changes nothing while it may be one of several without knowing it.

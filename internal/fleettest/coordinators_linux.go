@@ -8,10 +8,37 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/home"
 )
+
+// found starts the first coordinator, and waits until it answers.
+func (f *Fleet) found(ctx context.Context) (err error) {
+	args := append([]string{"coordinator"}, f.config.CoordinatorArgs...)
+	if f.config.FoundThree {
+		args = append(args, foundThree)
+	}
+	if f.Coordinator, err = f.startDaemon(CoordinatorName, args); err != nil {
+		return err
+	}
+	f.Client, f.Coordinators = f.Coordinator.Client, []*Daemon{f.Coordinator}
+	if !f.config.FoundThree {
+		_, err = f.Until(ctx, func(api.Status) bool { return true })
+		return err
+	}
+	f.Coordinator.args = slices.DeleteFunc(f.Coordinator.args, func(arg string) bool { return arg == foundThree })
+	for ; ctx.Err() == nil; notify.Sleep(ctx, 10*time.Millisecond) {
+		if _, err = f.Run(ctx, "invite", "--coordinator"); err == nil {
+			return nil
+		}
+	}
+	return errors.Join(ctx.Err(), err)
+}
+
+const foundThree = "--found-three"
 
 // AddCoordinators starts more, and returns once all are ready.
 func (f *Fleet) AddCoordinators(ctx context.Context, count int) error {

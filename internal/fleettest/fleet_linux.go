@@ -25,6 +25,7 @@ type Config struct {
 	Hosts        int    // named h1, h2 and so on
 	FleetFile    string // optional: each agent runs its host's services
 	Coordinators int    // 1 by default
+	FoundThree   bool   // found the fleet as three, and leave the other two to AddCoordinators
 	SpareHosts   int    // further hosts, which get no fleet file
 	// Proxies sends all traffic between daemons through Fleet.Network.
 	Proxies bool
@@ -72,11 +73,7 @@ func Start(ctx context.Context, config Config) (_ *Fleet, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if f.Coordinator, err = f.startDaemon(CoordinatorName, append([]string{"coordinator"}, config.CoordinatorArgs...)); err != nil {
-		return nil, err
-	}
-	f.Client, f.Coordinators = f.Coordinator.Client, []*Daemon{f.Coordinator}
-	if _, err := f.Until(ctx, func(api.Status) bool { return true }); err != nil {
+	if err := f.found(ctx); err != nil {
 		return nil, err
 	}
 	if config.Coordinators > 1 {
@@ -90,7 +87,9 @@ func Start(ctx context.Context, config Config) (_ *Fleet, err error) {
 			return nil, err
 		}
 	}
-	_, err = f.Until(ctx, func(s api.Status) bool { return len(s.Hosts) == len(f.Hosts) })
+	if len(f.Hosts) > 0 {
+		_, err = f.Until(ctx, func(s api.Status) bool { return len(s.Hosts) == len(f.Hosts) })
+	}
 	return f, err
 }
 

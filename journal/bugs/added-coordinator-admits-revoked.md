@@ -6,5 +6,6 @@
 - **Fix:** Before the join it stores which hosts it still awaits. Every later leader [refuses users](restore-admits-revoked.md) until those have called or are forgotten.
 - **Undone:** At first the second coordinator itself had to wait. That blocked a fleet that grew to three while a host was down.
 - **Cost:** Adding coordinators no longer ends the users' wait.
-- **Left:** The coordinator's own user can change the old state meanwhile, as on a lone one with no ticket.
+- **Fixed later:** The coordinator's own user could still change the old state meanwhile, and three coordinators confirmed that. Those changes now wait too, except `lull forget`.
+  `TestCoordinatorsThatJoinAnOldDiskAdmitUsersOnlyIfItsHostIsForgotten` failed before that. A fleet that is [founded as three](../founding-as-three.md) has no lone term with hosts.
 - **Test:** `TestCoordinatorsThatJoinALoneOneAdmitNoUserBeforeEveryHostHasCalled`.

@@ -3,6 +3,5 @@
 - **Found by:** a model tester of backups and restores.
 - **How it shows:** All three coordinators start on old disks, and refuse. Their newest disks are put back, one machine at a time, and they go on refusing. `lull recover` helps, but ends all tickets. The tester's breakpoint and snapshot survived.
 - **Cause:** The old disks form a group, which commits its refusal and uses the lost terms and indexes again. A newest disk returns as a follower of that group, and applies its later entries on top of its own state. In the test, the leader ends with changes of both histories.
-- **Open:** Nothing was built. The log assumes that a majority remembers, so a fix needs a way to tell two histories with the same terms apart.
-  If the refusal were only kept in memory, the two would still be mixed, and a restart would serve an old state until some host called. With all three stopped before any disk is put back, the fleet goes on.
-- **Test:** `TestNewestDisksCanBePutBackOneAtATime`, which is expected to fail.
+- **Fix:** The gate [compares histories](../founding-as-three.md#two-histories). A member with another one stays out, and its state is untouched. Once all three have their newest disks, they go on.
+- **Test:** `TestNewestDisksCanBePutBackOneAtATime`.

@@ -7,5 +7,6 @@
   A first fix let any host end the doubt if the disk knew of none, and still made tickets. A disk from before the first host could thus lose changes.
   One host that was as stale as the disk then still ended the doubt. Users' changes now wait for every host that the disk knows. `lull forget` and new hosts wait only for the first.
 - **Cost:** Such a coordinator refuses changes while any of its hosts is away and not forgotten, or if it has none.
-- **Open:** If every host that the disk knows is as stale, nothing within reach differs from a founder that nobody has joined yet. To refuse that one's changes would also refuse its hosts, and the tickets with which others join. A founder with no ticket looks like any lone coordinator, whose own home's user does not wait.
+- **Fixed for fleets that are [founded as three](../founding-as-three.md):** every disk of theirs says so, and no member confirms alone. `TestAFounderOfThreeConfirmsNothingAlone` shows it.
+- **A limit for a fleet that grew:** If every host that the disk knows is as stale, nothing within reach differs from a founder that nobody has joined yet. To refuse that one's changes would also refuse its hosts, and the tickets with which others join. A founder with no ticket looks like any lone coordinator, whose own home's user does not wait.
 - **Test:** `TestAFounderOnItsLoneDiskConfirmsNothingUnheard`, `TestAFounderThatNoEarlierHostCallsConfirmsNothing`, `TestTheFounderOfTwoCatchesUpFromItsLoneDisk`, `TestAFounderConfirmsNothingBeforeEveryHostHasCalledOrIsForgotten`, and `TestAFounderWhoseOnlyHostIsAsStaleConfirmsNothing`, which is expected to fail.

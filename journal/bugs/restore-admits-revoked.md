@@ -1,6 +1,6 @@
 # A coordinator from a backup admits a ticket that only absent hosts know to be revoked
 
-Fixed for three coordinators by the [replicated log](../replicated-log.md): one with an old disk catches up before it votes or answers. For a lone one it is open, by the rows below, until a host that knows calls.
+Fixed for three coordinators by the [replicated log](../replicated-log.md): one with an old disk catches up before it votes or answers. For a lone one it is a [limit](../../docs/limits.md#a-lone-coordinator), by the rows below, until a host that knows calls.
 The coordinator then answers nothing (TestALoneCoordinatorAdmitsNoUserBeforeAHostHasCalled). It needs an `identity.pem` and a database from before the revocation.
 
 | Who gets in | Why it stays |

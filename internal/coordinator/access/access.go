@@ -67,6 +67,17 @@ func (c *Tickets) Needs(role api.Role) rpc.Guard {
 	}
 }
 
+// OnlyOwnHome returns a guard for a state that may be old. It admits only the coordinator's own user, since any other's ticket may have been revoked.
+func (c *Tickets) OnlyOwnHome(refusal error) rpc.Guard {
+	return func(r *http.Request) (context.Context, error) {
+		ctx, err := c.Needs(api.RoleLook)(r)
+		if err == nil && CallerOf(ctx).Name != Administrator {
+			return nil, refusal
+		}
+		return ctx, err
+	}
+}
+
 // Coordinator is the claim of every coordinator's ticket. It cannot be revoked, since it yields the fleet's key.
 var Coordinator = ticket.Claim{User: api.User{Role: api.RoleCoordinator}}
 

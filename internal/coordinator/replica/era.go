@@ -31,6 +31,7 @@ const eraKey, seedsKey = "era", "addresses"
 // Detach makes a copy of a member's state, such as a backup, that of a lone member in a new era, which is later than the given one.
 func Detach(tx *store.Tx, after int64) {
 	dropMembers(tx)
+	foundedAsThree.Drop(tx)
 	BeginEra(tx, after)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
 )
 
 // A member cannot tell whether its disk is old. It may have voted, or stored entries that were then committed,
@@ -19,6 +20,7 @@ import (
 //   - takes the highest term, and casts no vote in it;
 //   - votes for no log, its own included, that is behind the highest answer.
 //
+// It also checks that their states have the same history as its own (see history.go).
 // A member that starts while another is down therefore waits, unless that one is absent (see absence.go).
 // journal/replicated-log.md has the argument.
 
@@ -79,7 +81,7 @@ func (m *Member) passGate() (verdict, error) {
 		v := judge(m.config.Address, heard)
 		m.namedAtGate.Store(&v.members)
 		isMember := slices.Contains(v.members, m.config.Address)
-		if v.passes() && isMember && polls > 0 {
+		if v.passes() && isMember && polls > 0 && m.divergence() == "" {
 			m.setAwaited(nil)
 			return v, nil
 		}
@@ -93,10 +95,16 @@ func (m *Member) passGate() (verdict, error) {
 		}
 		answers := m.poll(m.ctx, union(v.members, m.knownSeeds()))
 		delete(answers, m.config.Address)
+		if err := m.compareHistories(answers); err != nil {
+			return verdict{}, err
+		}
 		isAbsent = isAbsent && len(answers) == 0
 		for address, a := range answers {
 			heard[address] = a.standing
 			isAbsent = isAbsent || a.Absent == m.config.Address
+		}
+		if m.divergence() != "" {
+			continue
 		}
 		next := judge(m.config.Address, heard)
 		if m.abandonJoin(own, next, answers) {
@@ -133,6 +141,7 @@ type answer struct {
 	Address string `json:"address"` // its own, which need not be the one that reached it
 	Era     int64  `json:"era"`
 	Proven  bool   `json:"proven"` // see contest.go
+	Mark    Mark   `json:"mark"`   // see history.go
 	// LeadsAlone says that it leads with no log, and so has no standing.
 	LeadsAlone bool `json:"leads_alone"`
 	// Running says that it has passed the gate, and that its disk takes writes.
@@ -186,6 +195,9 @@ func (m *Member) answerPoll(_ context.Context, from string) (a answer, err error
 	}
 	a.standing, err = log.standing(m.state.position())
 	a.Running, a.Absent, a.Disk = m.raft.Load() != nil && !m.isSilent(), m.absent(), m.lackOfRoom()
+	if err == nil {
+		a.Mark, err = store.Read(m.state.file(), lastMark)
+	}
 	return a, err
 }
 

@@ -89,6 +89,8 @@ type Member struct {
 	term   atomic.Pointer[Term]
 	// hasCompany says that another has asked to join a lone member.
 	hasCompany atomic.Bool
+	// diverged has the addresses of those whose history keeps this member at the gate.
+	diverged sync.Map
 	// namedAtGate has the members of the gate's last verdict.
 	namedAtGate atomic.Pointer[[]string]
 

@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
 )
 
 // joinLimit is how long a member that has never voted may be silent. The others' next starts would wait for it.
@@ -244,7 +245,13 @@ func (t *Term) Forget(ctx context.Context, address string) error {
 	if answered || address == m.config.Address {
 		return rpc.Errorf(rpc.Conflict, "the coordinator at %s still answers; stop it first", address)
 	}
-	err := t.change(func() raft.Future { return t.raft.RemoveServer(raft.ServerID(address), 0, 0) })
+	isOfThree, err := store.Read(t.DB, IsFoundedAsThree)
+	if voting := voters(m.configuration()); isOfThree && len(voting) == 2 && slices.Contains(voting, address) {
+		return rpc.Errorf(rpc.Conflict, "that would leave one coordinator, and the fleet was founded as three; if the others are lost for good, start it with --alone")
+	}
+	if err == nil {
+		err = t.change(func() raft.Future { return t.raft.RemoveServer(raft.ServerID(address), 0, 0) })
+	}
 	if err != nil {
 		return err
 	}

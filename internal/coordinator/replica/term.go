@@ -61,10 +61,7 @@ func (m *Member) newTerm(r *running) *Term {
 // serve runs lead, and ends the term after it.
 func (t *Term) serve(lead func(*Term) error) error {
 	m := t.member
-	err := t.DB.View(func(tx *store.Tx) {
-		t.before.Term = lastTerm.At(tx, "id")
-		t.before.Count, _ = commitCounts.Get(tx, t.before.Term)
-	})
+	err := t.DB.View(func(tx *store.Tx) { t.before = lastMark(tx) })
 	if err != nil {
 		return err
 	}
@@ -245,6 +242,8 @@ func (m *Member) Problem() string {
 		return "it is starting to lead"
 	case leader != "":
 		return "it follows " + leader
+	case m.divergence() != "":
+		return m.divergence()
 	case len(awaited) > 0:
 		return fmt.Sprintf("it has restarted, and waits for %s to show that its disk is not old", strings.Join(awaited, " and "))
 	case m.raft.Load() == nil:

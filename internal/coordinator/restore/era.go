@@ -33,7 +33,14 @@ const (
 )
 
 // Found marks a state as a new fleet's. It must come before the key is made, or a crash would leave a key with no state.
-func Found(db *store.DB) error { return facts.Save(db, foundedKey, "yes") }
+func Found(db *store.DB, asThree bool) error {
+	return db.Update(func(tx *store.Tx) {
+		facts.Put(tx, foundedKey, "yes")
+		if asThree {
+			replica.FoundAsThree(tx)
+		}
+	})
+}
 
 // NoteFirstKey names the key that was made after Found, so that one which is put in its place later can be told from it.
 func NoteFirstKey(db *store.DB, name string) error { return facts.Save(db, firstKey, name) }

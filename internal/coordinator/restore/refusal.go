@@ -85,16 +85,13 @@ func (r *Refusal) refusal() error {
 		r.Why, cmp.Or(hosts.NameSome(slices.Sorted(maps.Keys(r.offers))), "none"))
 }
 
-// ownHome admits only the coordinator's own user, since any other's ticket may have been revoked.
 func (r *Refusal) ownHome(request *http.Request) (context.Context, error) {
-	ctx, err := r.Tickets.Needs(api.RoleLook)(request)
-	if err != nil {
-		return nil, err
-	}
-	if refusal := r.refusal(); access.CallerOf(ctx).Name != access.Administrator || rpc.CodeOf(refusal) == rpc.Misdirected {
+	refusal := r.refusal()
+	ctx, err := r.Tickets.OnlyOwnHome(refusal)(request)
+	if err == nil && rpc.CodeOf(refusal) == rpc.Misdirected {
 		return nil, refusal
 	}
-	return ctx, nil
+	return ctx, err
 }
 
 func (r *Refusal) inviteHost(ctx context.Context, request api.InviteRequest) (api.Invitation, error) {

@@ -191,9 +191,9 @@ func refuseSplit(ctx context.Context, h home.Home, keyPath string, others []stri
 	return ctx.Err()
 }
 
-// Alone makes one of several coordinators a lone one, with what its own disk has. It does nothing to a lone one.
+// Alone makes one of several coordinators a lone one, with what its own disk has. It does nothing to one that may confirm alone already.
 func Alone(ctx context.Context, h home.Home, db *store.DB) error {
-	isMember, err := store.Read(db, replica.NamesOthers)
+	isMember, err := store.Read(db, func(tx *store.Tx) bool { return replica.NamesOthers(tx) || replica.IsFoundedAsThree(tx) })
 	if _, noLog := os.Stat(h.CoordinatorLog()); err != nil || noLog != nil && !isMember {
 		return err
 	}
@@ -206,6 +206,9 @@ func Alone(ctx context.Context, h home.Home, db *store.DB) error {
 		return err
 	}
 	err = goOnAlone(db, catchUp, 0, "alone", fmt.Sprintf("a coordinator went on without the others at %s, so whatever only they had is missing", timeText(time.Now())))
+	if isOfThree, _ := store.Read(db, replica.IsFoundedAsThree); isOfThree && errors.Is(err, errBlank) { // the founder, before any other joined
+		err = db.Update(func(tx *store.Tx) { catchUp(tx); replica.Detach(tx, 0) })
+	}
 	if err != nil {
 		return err
 	}

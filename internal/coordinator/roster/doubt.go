@@ -43,12 +43,18 @@ func (r *Roster) endDoubt(id int) {
 
 // AwaitedByUsers adds to Awaited the hosts that an earlier term has left unheard.
 func (r *Recoveries) AwaitedByUsers(orders *intents.Orders, table *hosts.Table) []string {
-	names := r.Awaited(orders, table)
+	names := append(r.Awaited(orders, table), r.leftUnheard(orders)...)
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// leftUnheard names the hosts that an earlier term has left unheard, and that are still on the roster.
+func (r *Recoveries) leftUnheard(orders *intents.Orders) (names []string) {
 	for id := range r.inherited.Range {
 		if member, isListed := orders.Roster.ByID[id.(int)]; isListed {
 			names = append(names, member.Name)
 		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names)
+	return names
 }

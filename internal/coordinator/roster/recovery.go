@@ -78,10 +78,15 @@ func (r *Recoveries) Awaited(orders *intents.Orders, table *hosts.Table) []strin
 }
 
 // RefuseChange is RefuseInDoubt, but also waits for the other hosts, since the first to call may be as stale as the disk.
+// Coordinators that joined a lone one wait for the hosts that it still awaited, since their disks are copies of its own.
 func (r *Recoveries) RefuseChange(orders *intents.Orders, table *hosts.Table) error {
 	err := r.RefuseInDoubt(orders, table)
 	if unheard := r.Awaited(orders, table); err == nil && len(unheard) > 0 && r.invited.Load() {
-		return errInDoubt("another coordinator or each of its earlier hosts (" + hosts.NameSome(unheard) + "; `lull forget` those that are gone)")
+		return errInDoubt("each of its earlier hosts (" + hosts.NameSome(unheard) + "; `lull forget` those that are gone)")
+	}
+	if unheard := r.leftUnheard(orders); err == nil && len(unheard) > 0 {
+		return rpc.Errorf(rpc.Unavailable, "the coordinators' state comes from a lone one whose disk may have been old, "+
+			"so they change nothing until each of its earlier hosts (%s; `lull forget` those that are gone) has called", hosts.NameSome(unheard))
 	}
 	return err
 }

@@ -33,7 +33,7 @@ func inHome(run func(cmd *cobra.Command, h home.Home, args []string) error) func
 
 type coordinatorOptions struct {
 	restore                     string
-	alone, recover              bool
+	alone, recover, foundThree  bool
 	join                        string
 	listen, advertise           string
 	tlsCert, tlsKey             string
@@ -119,11 +119,13 @@ func coordinatorCommand() *cobra.Command {
 	// Turn it on if `lull reader` runs apart, as in the systemd units. See journal/switches.md.
 	cmd.Flags().BoolVar(&options.noReader, "no-reader", false, "start no reader, because \"lull reader\" runs apart")
 	cmd.Flags().StringVar(&options.join, "join", "", "a `ticket` from \"lull invite --coordinator\", to be one of that fleet's three; give it at every start (default: $"+up.TicketVariable+")")
+	cmd.Flags().BoolVar(&options.foundThree, "found-three", false, "found a fleet of three coordinators, none of which ever confirms alone")
 	cmd.Flags().StringVar(&options.restore, "restore", "", "start as a lone coordinator, from a `file` that \"lull backup\" made")
 	cmd.Flags().BoolVar(&options.alone, "alone", false, "go on as a lone coordinator from this one's disk, because the other two are lost for good")
 	cmd.Flags().BoolVar(&options.recover, "recover", false, "run \"lull recover\" whenever it is needed, as \"lull up\" has it")
 	cmd.Flags().Lookup("recover").Hidden = true
 	cmd.MarkFlagsMutuallyExclusive("join", "restore", "alone")
+	cmd.MarkFlagsMutuallyExclusive("found-three", "restore", "alone")
 	client.RefuseEmpty(cmd.Flags().Lookup("join")) // or a script's unset ticket would found another fleet
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
 		if options.join != "" {

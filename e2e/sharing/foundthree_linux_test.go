@@ -1,0 +1,63 @@
+package sharing
+
+import (
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+)
+
+const lacksCompany = "was founded as three"
+
+// The founder's disk is from before the others joined. It has no ticket, and neither they nor any host can tell it so.
+func TestAFounderOfThreeConfirmsNothingAlone(t *testing.T) {
+	t.Parallel()
+	fleet := rig.Start(t, fleettest.Config{FoundThree: true})
+	founder, own := fleet.Coordinator, rig.User{Client: fleet.Coordinator.Client, T: t}
+	own.Refused(lacksCompany, "invite", "--host")
+	putBack := rig.Must(founder.CopyDisk())
+	rig.Check(t, founder.Restart())
+	rig.Until(t, "it invites", func() bool { _, err := own.Run(t.Context(), "invite", "--coordinator"); return err == nil })
+	rig.Check(t, fleet.AddCoordinators(t.Context(), 2))
+	admin := rig.User{Client: fleet.Client, T: t}
+	ada := fleet.Invite("ada", api.RoleDebug)
+	admin.Do("revoke", "ada")
+	for _, d := range fleet.Coordinators {
+		d.Crash()
+	}
+
+	rig.Check(t, putBack())
+	rig.Check(t, founder.RestartInPlaceOfTicket())
+	rig.Until(t, "it invites", func() bool { _, err := own.Run(t.Context(), "invite", "--coordinator"); return err == nil })
+	own.Refused(lacksCompany, "revoke", "bob")
+	ada.Refused(lacksCompany, "status")
+
+	for _, d := range fleet.Coordinators[1:] {
+		rig.Check(t, d.Restart())
+	}
+	rig.Check(t, fleet.AwaitCoordinators(t.Context()))
+	ada.Refused("was revoked", "status")
+}
+
+func TestAFleetFoundedAsThreeGoesOnAloneOnlyWhenTold(t *testing.T) {
+	t.Parallel()
+	for name, coordinators := range map[string]int{"before the others joined": 1, "afterwards": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet := rig.Start(t, fleettest.Config{FoundThree: true, Coordinators: coordinators})
+			for _, d := range fleet.Coordinators {
+				d.Crash()
+			}
+			for _, options := range [][]string{{"--alone"}, nil} {
+				rig.Check(t, fleet.Coordinator.RestartInPlaceOfTicket(options...))
+				rig.Must(fleet.Until(t.Context(), func(api.Status) bool { return true }))
+				fleet.Invite("ada", api.RoleDebug).Do("status")
+			}
+			rig.Check(t, fleet.Coordinator.RestartInPlaceOfTicket("--found-three"))
+			if fleet.Coordinator.Wait().Success() {
+				t.Error("a lone fleet's home was taken for that of a new fleet of three")
+			}
+		})
+	}
+}
