@@ -27,6 +27,7 @@ func renderUpgrade(t *testing.T, coordinators, node, values string) (string, err
 		"/apis/storage.k8s.io/v1": `{"resources": [` + kind("StorageClass", "storageclasses", false) + `]}`,
 		"/api/v1/nodes":           `{"apiVersion": "v1", "kind": "NodeList", "items": [{"metadata": {"name": "home", "labels": {"lull.example/coordinator-a": "true", "pool": "old"}}, "spec": {` + node + `}}]}`,
 	}
+	objects["/api/v1/namespaces/lull/secrets/lull-webhook"] = `{"apiVersion": "v1", "kind": "Secret", "data": {"tls.crt": "c2l4dGg=", "tls.key": "a2V5"}}`
 	for _, name := range coordinators {
 		objects["/apis/apps/v1/namespaces/lull/statefulsets/lull-"+string(name)] = `{"apiVersion": "apps/v1", "kind": "StatefulSet", "spec": {"template": {"spec": {"containers": [{"image": "lull:dev"}]}}}}`
 	}
@@ -38,9 +39,41 @@ func renderUpgrade(t *testing.T, coordinators, node, values string) (string, err
 		_, _ = io.WriteString(w, objects[r.URL.Path])
 	}))
 	defer server.Close()
-	out, err := exec.CommandContext(t.Context(), "go", "run", helm, "template", "lull", repository+"/deploy/helm/lull", "--namespace=lull", "--kube-version=1.34.0",
-		"--is-upgrade", "--dry-run=server", "--kubeconfig=/dev/null", "--kube-apiserver="+server.URL, "--set="+values).CombinedOutput()
-	return string(out), err
+	return render(t, "--is-upgrade", "--dry-run=server", "--kube-apiserver="+server.URL, "--set="+values)
+}
+
+func render(t *testing.T, options ...string) (string, error) {
+	args := []string{"run", helm, "template", "lull", repository + "/deploy/helm/lull", "--namespace=lull", "--kube-version=1.34.0", "--kubeconfig=/dev/null"}
+	var problem strings.Builder
+	command := exec.CommandContext(t.Context(), "go", append(args, options...)...)
+	command.Stderr = &problem
+	out, err := command.Output()
+	if err != nil {
+		return problem.String(), err
+	}
+	return string(out), nil
+}
+
+// That is how tools such as Argo CD use a chart.
+func TestWithNoClusterTheChartClaimsVolumesAndIsAlwaysTheSame(t *testing.T) {
+	const nodesDisk = "path: /var/lib/lull/coordinators"
+	first, err := render(t)
+	if err != nil || strings.Count(first, "volumeClaimTemplates") != 3 || strings.Contains(first, nodesDisk) {
+		t.Errorf("the coordinators lack their claims: %v\n%.500s", err, first)
+	}
+	if second, _ := render(t); second != first {
+		t.Error("a second rendering differs")
+	}
+	if out, err := render(t, "--set=storage.nodeDisk=true"); err != nil || strings.Count(out, nodesDisk) != 3 {
+		t.Errorf("the coordinators do not get the nodes' disks when told to: %v\n%.500s", err, out)
+	}
+}
+
+func TestAnUpgradeKeepsTheWebhooksCertificate(t *testing.T) {
+	out, err := renderUpgrade(t, "abc", "", "image=lull:new")
+	if hooks := strings.Count(out, "clientConfig:"); err != nil || hooks == 0 || strings.Count(out, "caBundle: c2l4dGg=") != hooks || !strings.Contains(out, `"tls.key":"a2V5"`) {
+		t.Errorf("the certificate is not carried over: %v\n%.500s", err, out)
+	}
 }
 
 func TestTheChartKeepsTheCoordinatorsState(t *testing.T) {

@@ -11,3 +11,5 @@ The upgrade's hook was a second manager of the coordinators' `updateStrategy`, s
 A rollback replays a stored revision, which has the hook that removes that field only if it was itself the upgrade. No fix was tried, and no test shows it.
 
 **Test.** `TestARollbackBringsRollingUpdatesBack` and `TestARollbackTakesTheAgentsAccountAway` in internal/kube/install.
+
+**Since then.** Upgrades go [only forward](../forward-only.md), so the hook, the alias and these tests are gone.

@@ -8,8 +8,11 @@ coordinators: null
 # More options of `lull coordinator`, such as --tightest-timeout=200ms.
 coordinatorOptions: []
 storage:
-  # The class of the coordinators' volumes. With none, the cluster's default class is used, or else the nodes' own disks.
+  # The class of the coordinators' volumes. With none, the cluster's default class is used. If `helm install` finds no such class, the nodes' own disks are.
   className: ""
+  # Use the nodes' own disks in any case. It is off because a coordinator's state then goes with its node. Turn it on if the cluster
+  # has no default class and you render the chart with `helm template`, which cannot see that. See journal/switches.md.
+  nodeDisk: false
   # Snapshots take up to half, which holds about nine minutes of 250 users' work. A small team needs 20Gi.
   size: 64Gi
 

@@ -6,6 +6,7 @@ package control
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -37,14 +38,15 @@ type Config struct {
 	Fleet     *rpc.Client // an administrator's
 	Namespace string      // lull's own
 	Enroller  webhook.Enroller
-	// The webhooks' address and certificate.
-	Listen, CertFile, KeyFile string
+	Listen    string // the webhooks' address
 }
 
 type controller struct {
 	Config
 	cache  *clusterCache
 	status atomic.Pointer[api.Status] // nil while no coordinator answers
+
+	certificate atomic.Pointer[tls.Certificate] // the webhooks'
 
 	verdicts   verdicts
 	unanswered time.Time // since when replaceCoordinators has found no status
@@ -58,6 +60,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	go repeat(ctx, "keep the webhooks' certificate", period, c.keepCertificate)
 	go repeat(ctx, "read the fleet's status", period, c.readStatus)
 	go repeat(ctx, "name what is outside the fleet", period, (&outsideTask{controller: c}).round)
 	go repeat(ctx, "list the nodes", period, c.listNodes)
@@ -71,8 +74,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	go repeat(ctx, "review deleted tickets", reviewPeriod, c.reviewLedger)
 
 	server := &http.Server{Addr: c.Listen, Handler: webhook.Handler(c.Enroller, c.isEnrolled, c.mustWait), ReadHeaderTimeout: roundTimeout}
+	server.TLSConfig = &tls.Config{GetCertificate: c.servedCertificate}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	err = server.ListenAndServeTLS(c.CertFile, c.KeyFile)
+	err = server.ListenAndServeTLS("", "")
 	if ctx.Err() != nil {
 		return nil
 	}

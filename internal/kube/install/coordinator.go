@@ -22,6 +22,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/ticket"
 )
@@ -76,10 +77,13 @@ func (c Cluster) RunCoordinator(ctx context.Context, own Coordinator) error {
 		}
 	}
 	command := exec.CommandContext(ctx, own.Command[0], own.Command[1:]...)
+	if len(secret.Data) == 0 && len(own.Addresses) > 1 {
+		command.Args = append(command.Args, "--found-three")
+	}
 	command.Env = append(os.Environ(), home.Variable+"="+string(h), "LULL_JOIN="+own.ticket(h, secret))
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
-	if len(secret.Data) == 0 {
+	if !isFull(secret) {
 		go func() {
 			_ = retry(ctx, "publish the fleet's tickets", func() error { return c.publish(ctx, h, own.Addresses) })
 		}() // it fails only with ctx
@@ -112,11 +116,17 @@ func resolvesTo(ctx context.Context, address, ip string) error {
 	return err
 }
 
-// publish fills the Secret, through the founder's own home. Each ticket names all coordinators, though the others have yet to join.
+// podKey is the last of the Secret's keys to be filled.
+const podKey = "pod-key"
+
+func isFull(secret *core.Secret) bool { return len(secret.Data[podKey]) > 0 }
+
+// publish fills the Secret, through a coordinator's own home. The coordinators' ticket goes first,
+// since a fleet that is founded as three makes no other until a second coordinator has joined with it.
 func (c Cluster) publish(ctx context.Context, h home.Home, addresses []string) error {
 	secrets := c.Client.CoreV1().Secrets(c.Namespace)
 	secret, err := secrets.Get(ctx, ticketSecret, meta.GetOptions{})
-	if err != nil || len(secret.Data) > 0 {
+	if err != nil || isFull(secret) {
 		return err
 	}
 	fleet, err := h.Client()
@@ -124,26 +134,38 @@ func (c Cluster) publish(ctx context.Context, h home.Home, addresses []string) e
 		return err
 	}
 	defer fleet.Close()
-	secret.StringData = map[string]string{"pod-key": rand.Text()}
-	for key, holder := range map[string]api.User{
-		"coordinator": {Role: api.RoleCoordinator},
-		"host":        {Role: api.RoleHost, Name: "kubernetes"},
-		"control":     {Role: api.RoleAdmin, Name: "lull.control"},
-		"reader":      {Role: api.RoleAdmin, Name: "lull.reader"},
-	} {
-		invitation, err := api.Invite.Call(ctx, fleet, api.InviteRequest{User: holder})
-		if err != nil {
-			return err
+	add := func(holders map[string]api.User) (err error) {
+		for key, holder := range holders {
+			if secret.Data[key], err = invite(ctx, fleet, holder, addresses); err != nil {
+				return err
+			}
 		}
-		t, err := ticket.Parse(invitation.Ticket)
-		if err != nil {
-			return err
-		}
-		t.Address, t.Others, _ = strings.Cut(strings.Join(addresses, ","), ",")
-		secret.StringData[key] = t.String()
+		secret, err = secrets.Update(ctx, secret, meta.UpdateOptions{})
+		return err
 	}
-	_, err = secrets.Update(ctx, secret, meta.UpdateOptions{})
-	return err
+	if len(secret.Data) == 0 {
+		secret.Data = map[string][]byte{}
+		if err := add(map[string]api.User{"coordinator": {Role: api.RoleCoordinator}}); err != nil {
+			return err
+		}
+	}
+	secret.Data[podKey] = []byte(rand.Text())
+	return add(map[string]api.User{
+		"host":    {Role: api.RoleHost, Name: "kubernetes"},
+		"control": {Role: api.RoleAdmin, Name: "lull.control"},
+		"reader":  {Role: api.RoleAdmin, Name: "lull.reader"},
+	})
+}
+
+// invite returns a ticket that names all coordinators, though some may have yet to join.
+func invite(ctx context.Context, fleet *rpc.Client, holder api.User, addresses []string) ([]byte, error) {
+	invitation, err := api.Invite.Call(ctx, fleet, api.InviteRequest{User: holder})
+	if err != nil {
+		return nil, err
+	}
+	t, err := ticket.Parse(invitation.Ticket)
+	t.Address, t.Others, _ = strings.Cut(strings.Join(addresses, ","), ",")
+	return []byte(t.String()), err
 }
 
 // moveLabel gives a label to one node, or to none for "", and takes it from the others.

@@ -11,7 +11,6 @@ spec:
       labels: {lull.example/part: agent}
     spec:
       serviceAccountName: lull-node
-      serviceAccount: lull-node # the API server would fill in this alias, and a rollback would leave it behind
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       priorityClassName: system-node-critical
       nodeSelector: {kubernetes.io/os: linux, kubernetes.io/arch: amd64}

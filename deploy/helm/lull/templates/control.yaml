@@ -1,15 +1,14 @@
 {{- $namespace := .Release.Namespace }}
-{{- $tls := (lookup "v1" "Secret" $namespace "lull-webhook").data }}
-{{- if not $tls }}
-{{- $made := genSelfSignedCert "lull-webhook" nil (list (printf "lull-webhook.%s.svc" $namespace)) 36500 }}
-{{- $tls = dict "tls.crt" (b64enc $made.Cert) "tls.key" (b64enc $made.Key) }}
-{{- end }}
-{{- $certificate := get $tls "tls.crt" }}
+{{- /* The controller makes the webhooks' certificate. An upgrade carries it over, also from the sixth release's Secret, so that the webhooks go on answering. */}}
+{{- $tls := or (lookup "v1" "Secret" $namespace "lull-certificate").data (lookup "v1" "Secret" $namespace "lull-webhook").data dict }}
+{{- $trust := "" }}
+{{- with get $tls "tls.crt" }}{{ $trust = printf "caBundle: %s, " . }}{{ end }}
 apiVersion: v1
 kind: Secret
-metadata: {name: lull-webhook}
-type: kubernetes.io/tls
-data: {{ toJson $tls }}
+metadata: {name: lull-certificate}
+{{- with $tls }}
+data: {{ toJson . }}
+{{- end }}
 ---
 # The controller fills these two.
 apiVersion: v1
@@ -24,12 +23,14 @@ metadata: {name: lull-nodes}
   "cluster" `
   - {apiGroups: [""], resources: [nodes, namespaces], verbs: [get, list, watch]}
   - {apiGroups: [""], resources: [pods, events], verbs: [list, watch]}
+  - {apiGroups: [admissionregistration.k8s.io], resources: [mutatingwebhookconfigurations], resourceNames: [lull], verbs: [get, update]}
   - {apiGroups: [batch], resources: [jobs], verbs: [get]}
   - {apiGroups: [authorization.k8s.io], resources: [subjectaccessreviews], verbs: [create]}
   - {apiGroups: [lull.example], resources: [tickets], verbs: [list, watch, delete]}
   - {apiGroups: [lull.example], resources: [tickets/status], verbs: [update]}`
   "own" `
   - {apiGroups: [""], resources: [pods], verbs: [delete]}
+  - {apiGroups: [""], resources: [secrets], resourceNames: [lull-certificate], verbs: [get, update]}
   - {apiGroups: [apps], resources: [statefulsets], verbs: [list]}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [lull-nodes, lull-users], verbs: [get, update, patch]}`) }}
 ---
@@ -49,7 +50,6 @@ spec:
   template:
     metadata:
       labels: {lull.example/part: control}
-      annotations: {lull.example/certificate: {{ sha256sum $certificate | quote }}}
     spec:
       serviceAccountName: lull-control
       {{- include "lull.placement" . | nindent 6 }}
@@ -57,7 +57,6 @@ spec:
         podAntiAffinity:
           preferredDuringSchedulingIgnoredDuringExecution:
             - {weight: 100, podAffinityTerm: {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {lull.example/part: control}}}}
-      volumes: [{name: tls, secret: {secretName: lull-webhook}}]
       containers:
         - name: control
           {{- include "lull.image" . | nindent 10 }}
@@ -69,7 +68,6 @@ spec:
           resources: {requests: {cpu: 20m, memory: 64Mi}}
           securityContext: {runAsUser: 65532, readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           readinessProbe: {httpGet: {port: 8443, scheme: HTTPS, path: /ready}, periodSeconds: 2}
-          volumeMounts: [{name: tls, mountPath: /tls}]
 {{- $enrolled := `{matchLabels: {lull.example/enrol: "true"}}` }}
 {{- $service := printf `namespace: %q, name: lull-webhook` $namespace }}
 ---
@@ -87,7 +85,7 @@ webhooks:
     rules: [{operations: [CREATE], apiGroups: [""], apiVersions: [v1], resources: [pods]}]
     namespaceSelector: {{ $enrolled }}
     objectSelector: {matchExpressions: [{key: lull.example/enrol, operator: NotIn, values: ["false"]}, {key: lull.example/part, operator: DoesNotExist}]}
-    clientConfig: {caBundle: {{ $certificate }}, service: { {{- $service }}, path: /pods}}
+    clientConfig: { {{- $trust }}service: { {{- $service }}, path: /pods}}
     {{- if eq $try 0 }}
     reinvocationPolicy: IfNeeded # for the sidecars that other webhooks add
     {{- else }}
@@ -105,7 +103,7 @@ webhooks:
     failurePolicy: Ignore
     rules: [{operations: [CREATE], apiGroups: [""], apiVersions: [v1], resources: [pods/eviction]}]
     namespaceSelector: {{ $selector }}
-    clientConfig: {caBundle: {{ $certificate }}, service: { {{- $service }}, path: /evictions}}
+    clientConfig: { {{- $trust }}service: { {{- $service }}, path: /evictions}}
     matchConditions:
       - {name: not-yet-checked, expression: "!has(object.metadata.annotations) || !('lull.example/checked' in object.metadata.annotations)"}
       {{- if eq $name "own-evictions" }}

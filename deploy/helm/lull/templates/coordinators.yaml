@@ -1,12 +1,17 @@
-{{- $claims := .Values.storage.className }}
+{{- $nodeList := lookup "v1" "Node" "" "" }}
+{{- $claims := or .Values.storage.className (empty $nodeList) }}{{/* `helm template` sees no cluster, which is no sign that it lacks a default class. */}}
 {{- range (lookup "storage.k8s.io/v1" "StorageClass" "" "").items }}
 {{- $claims = or $claims (eq (dig "metadata" "annotations" "storageclass.kubernetes.io/is-default-class" "" .) "true") }}
 {{- end }}
+{{- if and .Values.storage.nodeDisk .Values.storage.className }}
+{{- fail "storage.nodeDisk and storage.className name two places for the coordinators' state. Set only one." }}
+{{- end }}
+{{- $claims = and $claims (not .Values.storage.nodeDisk) }}
 {{- with lookup "apps/v1" "StatefulSet" .Release.Namespace "lull-a" }}{{/* An upgrade leaves the homes where they are. */}}
 {{- $claims = .spec.volumeClaimTemplates }}
 {{- end }}
 {{- $count := int (.Values.coordinators | default 3) }}
-{{- $nodes := (lookup "v1" "Node" "" "").items | default list }}
+{{- $nodes := $nodeList.items | default list }}
 {{- if lookup "apps/v1" "StatefulSet" .Release.Namespace "lull-a" }}{{/* An upgrade keeps their number. */}}
 {{- $count = ternary 1 3 (empty (or (lookup "apps/v1" "StatefulSet" .Release.Namespace "lull-b") (lookup "apps/v1" "StatefulSet" .Release.Namespace "lull-c"))) }}
 {{- if ne (int (.Values.coordinators | default $count)) (int $count) }}
@@ -79,7 +84,7 @@ metadata:
 spec:
   serviceName: lull
   podManagementPolicy: Parallel
-  updateStrategy: {type: OnDelete, rollingUpdate: null} # lull-control replaces them, one at a time
+  updateStrategy: {type: OnDelete} # lull-control replaces them, one at a time
   selector: {matchLabels: {lull.example/coordinator: {{ $name }}}}
   template:
     metadata:
