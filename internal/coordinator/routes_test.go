@@ -108,17 +108,21 @@ func TestEachRouteHasItsDuties(t *testing.T) {
 	}
 }
 
-// otherGuards has each route outside routes.go, and its guard. They are between coordinators, pass a call on to the leader, or serve while a home is refused.
+// otherGuards has each route outside routes.go, and its guard. They are between coordinators, pass a call on to the leader, or serve while a home is refused or lacks company.
 var otherGuards = map[string]string{
 	"blobs/transfer_linux.go getPart":     "guard",
 	"blobs/transfer_linux.go pull":        "guard",
 	"blobs/transfer_linux.go askCaughtUp": "guard",
+	"founding.go api.WhoAmI":              "ownHome",
+	"founding.go api.Invite":              "ownHome",
+	`founding.go "/"`:                     "",
 	"member.go getKey":                    "m.Guard",
 	`member.go "POST /api/"`:              "",
 	`member.go "GET /metrics"`:            "",
 	"replica/transport.go askStanding":    "m.Guard",
 	"replica/transport.go contest":        "m.Guard",
 	"replica/transport.go askHears":       "m.guardEra",
+	"replica/transport.go askHasCommit":   "m.guardEra",
 	"replica/transport.go admit":          "m.guardEra",
 	"replica/transport.go appendEntries":  "m.guardRaft",
 	"replica/transport.go requestVote":    "m.guardRaft",
