@@ -29,7 +29,7 @@ type fixture struct {
 	snapshots bool // it has one, and a saved file
 }
 
-var fixtures = []fixture{{"format1", 11, 11, false}, {"format2", 11, 11, false}, {"format3", 12, 12, true}, {"release4", 12, 12, true}}
+var fixtures = []fixture{{"format1", 11, 11, false}, {"format2", 11, 11, false}, {"format3", 12, 12, true}, {"release4", 12, 12, true}, {"release6", 12, 12, true}}
 
 // Breakpoints and snapshots expire, so the coordinator runs at a date that follows from the fixture's.
 const (
@@ -208,7 +208,16 @@ func (f oldFleet) awaitHits() {
 
 func (f oldFleet) listHits() (hits []map[string]any) {
 	if !f.hostsAway {
-		return rig.Ask[map[string][]map[string]any](f.admin, "hits")["hits"]
+		list := rig.Ask[struct {
+			Hits  []map[string]any
+			Notes []string
+		}](f.admin, "hits")
+		for _, note := range list.Notes { // an archive lacks its hosts' shared memory, which only the sixth release's roster names
+			if f.name != "release6" || !strings.Contains(note, "was lost by") {
+				f.t.Errorf("the hits have the note %q", note)
+			}
+		}
+		return list.Hits
 	}
 	f.admin.Refused("host h1, h2 has not yet given", "hits")
 	list := rig.Must(api.GetHits.Call(f.t.Context(), f.admin.API(), api.HitsRequest{}))

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -18,14 +17,11 @@ import (
 	"lull.example/lull/internal/fleettest"
 )
 
-var previous = flag.String("previous", "", "a binary of an earlier release, for the test of an upgrade")
+var previous = flag.String("previous", "", "a binary of the last release, for the tests of an upgrade")
 
-// This follows the changelog: clear the breakpoints, upgrade the daemons, and restart the services.
+// A lone coordinator is upgraded after its agent was killed. The services take breakpoints before they restart, and afterwards.
 func TestUpgradeStrandsNoHitOrTrap(t *testing.T) {
-	if *previous == "" {
-		t.Skip("it needs -previous")
-	}
-	t.Parallel()
+	needPrevious(t)
 	old := newDesk(t, *previous)
 	next := old.with("v9.0.0")
 	shop := old.buildShop()
@@ -64,14 +60,16 @@ func TestUpgradeStrandsNoHitOrTrap(t *testing.T) {
 	next.start("admin", "coordinator")
 	next.start("host", "agent")
 	admin := next.user("admin")
-	next.await("the services are told to restart", func(s api.Status) bool {
-		return len(s.Processes) == 2 && !slices.ContainsFunc(s.Processes, func(p api.Process) bool { return !strings.Contains(p.Note, "restart the service") })
-	})
+	next.await("the services are back", func(s api.Status) bool { return len(s.Processes) == 2 && !s.Hosts[0].Silent })
 	awaitHits(admin, 6+3)
 	order()
 	admin.Do("pause")
 	admin.Do("continue")
 	order()
+	admin.Do("break", "pricing", "main.quote", "--capture")
+	order()
+	awaitHits(admin, 6+3+1)
+	admin.Do("clear", "--all")
 	if slices.ContainsFunc(services, hasExited) {
 		t.Error("a service has exited")
 	}
@@ -82,5 +80,5 @@ func TestUpgradeStrandsNoHitOrTrap(t *testing.T) {
 	startShop(next)
 	admin.Do("break", "pricing", "main.quote", "--capture")
 	order()
-	awaitHits(admin, 6+3+1)
+	awaitHits(admin, 6+3+2)
 }

@@ -16,12 +16,9 @@ import (
 	"lull.example/lull/internal/fleettest"
 )
 
-// This follows the changelog's steps from the fourth release: disable, restart the daemons, rebuild, and enable.
+// The breakpoints are disabled while the daemons are upgraded and the services rebuilt.
 func TestUpgradeStepsLoseNoPassOrPause(t *testing.T) {
-	if *previous == "" {
-		t.Skip("it needs -previous")
-	}
-	t.Parallel()
+	needPrevious(t)
 	old := newDesk(t, *previous)
 	next := old.with("v9.0.0")
 	coordinator, ticket := old.startCoordinator()

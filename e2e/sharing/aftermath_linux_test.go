@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/home"
 )
@@ -39,7 +40,7 @@ func TestAFounderWithATicketDoesNotRecoverAlone(t *testing.T) {
 	c.recoverWith(c.Hosts...)
 }
 
-// Other coordinators, which have no era, would not hear it.
+// Other coordinators have the era of that restore, and would give way to a later one.
 func TestAnOldDiskFromTheFifthReleasesRestoreBeginsNoEra(t *testing.T) {
 	t.Parallel()
 	c := countersOn(t, 1)
@@ -51,8 +52,10 @@ func TestAnOldDiskFromTheFifthReleasesRestoreBeginsNoEra(t *testing.T) {
 		rig.Check(t, db.Update(do))
 		rig.Check(t, db.Close())
 	}
+	var restored int64
 	c.returnWithOldDisk(join, func() {
 		onDisk(func(tx *store.Tx) { // that release stored none of these
+			restored = intents.Stored(tx).Commit.Era
 			for _, table := range []store.Table[any]{"era", "era-unproven", "history"} {
 				table.Delete(tx, "era")
 			}
@@ -60,8 +63,8 @@ func TestAnOldDiskFromTheFifthReleasesRestoreBeginsNoEra(t *testing.T) {
 	})
 	c.Coordinator.Crash()
 	onDisk(func(tx *store.Tx) {
-		if era := replica.Era(tx); era != 0 {
-			t.Errorf("it has begun era %d", era)
+		if era := replica.Era(tx); era != restored {
+			t.Errorf("it has begun era %d after the restore's, %d", era, restored)
 		}
 	})
 }

@@ -68,7 +68,9 @@ func TestEveryCoordinatorStoresRevocationsWithItsKey(t *testing.T) {
 	c.Invite("ada", api.RoleDebug)
 	c.Admin.Do("revoke", "ada")
 	for _, d := range c.Coordinators {
-		rig.Until(t, d.Name+" has it", func() bool { return rig.Must(ticket.OpenIssuer(home.Home(d.Home).Identity())).Revocations()["ada"] > 0 })
+		rig.Until(t, d.Name+" has it", func() bool {
+			return rig.Must(ticket.OpenIssuer(home.Home(d.Home).Identity())).Revocations()["*ada"] > 0
+		})
 	}
 }
 

@@ -213,7 +213,6 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated
 			who := access.CallerOf(ctx)
 			return roster.Caller{Claim: who.Claim, Session: who.Session, From: who.From}
 		},
-		Vouched:   func() { restore.BeginMissingEra(config.Home, c.db, true) },
 		GoneCheck: config.GoneCheck,
 		CheckName: func(name string) error { return access.CheckName("host", name) },
 		Audit:     c.audit.Post,

@@ -31,6 +31,7 @@ import (
 	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/front/web"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/migrate"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -86,6 +87,11 @@ func openState(h home.Home) (*store.DB, error) {
 	if errors.Is(err, store.ErrInUse) {
 		return nil, fmt.Errorf("a coordinator already runs in %s; stop it, or set %s to another folder", h, home.Variable)
 	}
+	if err == nil {
+		if err = migrate.Era(db); err != nil {
+			return nil, errors.Join(err, db.Close())
+		}
+	}
 	return db, err
 }
 
@@ -97,9 +103,6 @@ func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
 	defer db.Close()
 	if config.Restore == "" {
 		restore.NotePlainStart(config.Home, db, join != nil)
-	}
-	if join == nil { // or else others may have joined since the disk was written, so it waits until a host vouches for that disk
-		restore.BeginMissingEra(config.Home, db, false)
 	}
 	m := &member{config: config}
 	m.port, err = listen(db, config.Listen, config.Home)
@@ -189,7 +192,6 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 		CheckRoom:     m.checkRoom,
 		Hosts:         m.countHosts,
 		IsPaused:      m.needsTerm,
-		MissingEra:    restore.MissingEra,
 		BeforeCompany: m.beforeCompany,
 	})
 	m.front.member, m.front.isIssued, m.front.toLeader = m.Member, m.isIssued, rpc.NewTransport(peer.Coordinator)

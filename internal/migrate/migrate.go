@@ -1,8 +1,8 @@
 // Package migrate converts what earlier releases stored in the daemons' databases. Upgrades go only forward:
 // once a daemon has opened a file, the file has store.Format, and earlier releases refuse it.
 //
-// There are two kinds of conversion. A file of format 1 or 2 is rewritten as it is opened (see Unsealed).
-// Every later change is a step, which runs once and is recorded by name in the database itself.
+// A file of format 1 or 2 is rewritten as it is opened (see Unsealed), and so is a missing era (see Era).
+// Every other change is a step, which runs once and is recorded by name in the database itself.
 // The leading coordinator runs its steps as ordinary commits, so all three coordinators get the same result,
 // after every write that an earlier release left in their logs.
 package migrate

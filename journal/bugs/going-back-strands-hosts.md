@@ -6,3 +6,5 @@
 - **Fix:** That release cannot be changed, and its tickets have no room for more. The changelog's steps now make new tickets with the older coordinator.
 - **Cost:** One more step.
 - **Test:** `TestGoingBackKeepsHostsAndRevocations`, which `scripts/upgrade` runs.
+
+**Since then.** Upgrades go [only forward](../forward-only.md), so what happened after going back in place cannot happen any more. `TestGoingBackIsARestoreThatEndsAllTickets` shows the way back.

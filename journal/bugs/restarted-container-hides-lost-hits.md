@@ -11,3 +11,5 @@ Found by a model tester of the agent. The container was killed with nine unsent 
 **Left.** Before Linux 5.13, every tmpfs has the same id.
 
 **Tests.** `TestARestartedContainerHasAnotherMemory` and `TestAnUpgradedAgentHasTheSameMemory`.
+
+**Since then.** Upgrades go [only forward](../forward-only.md), so what happened after going back in place cannot happen any more. `TestGoingBackIsARestoreThatEndsAllTickets` shows the way back.

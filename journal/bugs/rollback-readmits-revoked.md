@@ -11,3 +11,5 @@ Found by a model tester of services and tools, who revoked a user after the upgr
 **Test.** TestARevocationEndsTheSecondReleasesTickets. The suite has no binary of that release; the tester's script, which has, now finds the ticket refused.
 
 **Cost.** Every host and user needs a new ticket after such a return.
+
+**Since then.** Upgrades go [only forward](../forward-only.md), so what happened after going back in place cannot happen any more. `TestGoingBackIsARestoreThatEndsAllTickets` shows the way back.

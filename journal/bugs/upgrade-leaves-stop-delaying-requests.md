@@ -6,3 +6,5 @@
 - **Fix:** The agent takes the triggers off every site in such a file. The index and the start of a site have not moved since.
 - **Cost:** The traps stay until the service restarts, so each pass still takes a signal.
 - **Test:** `TestAnOlderReleasesBreakpointsAreSilenced`.
+
+**Since then.** Only the last release's running services can be [upgraded](../forward-only.md), so this fix and its test are gone.

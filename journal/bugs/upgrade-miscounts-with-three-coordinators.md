@@ -16,3 +16,5 @@
   Which hosts were left out is not stored, so after a further change of leader their late hits have no note.
 - **Test:** `TestALeaderOfSeveralHasCountsWaitOnlyForAgentsThatAreNotUpgraded`, `TestANewLeadersHitNamesOnlyTheHostThatHasNotCalledIt`, `TestAHitSaysThatItsHostWasLeftOutOfTheCount`.
 - **Seen beside it.** An agent that is killed under load and restarts as the fifth release can add 300 to 800 passes to a `% 7` count, with no note. That came in 3 of 15 runs of the fifth release alone, in 17 of 51 that went back to it, and in none of 25 of this release alone. Its cause was not found.
+
+**Since then.** Upgrades go [only forward](../forward-only.md), so what happened after going back in place cannot happen any more. `TestGoingBackIsARestoreThatEndsAllTickets` shows the way back.

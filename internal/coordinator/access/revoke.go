@@ -83,7 +83,6 @@ func (c *Tickets) Revoke(owner api.User, orders *hostapi.Orders) {
 	name := c.revocationName(owner.Role, inAnyCase(owner.Name))
 	orders.Revocations = maps.Clone(orders.Revocations)
 	orders.Revocations[name] = max(orders.Revocations[name]+1, int(time.Now().UnixMilli()), orders.Revocations[allUsers]+1)
-	orders.Revocations[c.revocationName(owner.Role, owner.Name)]++ // all that format 1 looks at, should the fleet go back to it
 }
 
 // refuseUnvouched fails while the disk may be an old one, and some host that could show it has yet to call.

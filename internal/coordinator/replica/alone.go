@@ -147,12 +147,11 @@ func (m *Member) yieldToGroup(request any) {
 }
 
 // reopenForNewEra stops a lone member whose state has begun an era since it was opened. That matters only once another member calls.
-// It also stops one with no era that has taken a restored state from the fifth release.
 func (m *Member) reopenForNewEra() (reopens bool) {
-	if !m.IsAlone() && m.era != 0 {
+	if !m.IsAlone() {
 		return false
 	}
-	era, _ := store.Read(m.state.file(), m.eraOf) // the disk reports its own trouble
+	era, _ := store.Read(m.state.file(), Era) // the disk reports its own trouble
 	if era > m.era {
 		m.stop(ErrReopen)
 	}

@@ -29,14 +29,9 @@ func (m *Member) hosts() int {
 }
 
 func (m *Member) isProven() bool {
-	isMarked, err := store.Read(m.state.file(), func(tx *store.Tx) bool {
-		return unproven.At(tx, eraKey) || m.era != 0 && Era(tx) == 0 // a missing era has no mark
-	})
+	isMarked, err := unproven.Load(m.state.file(), eraKey)
 	return err == nil && m.state.position().Index > 0 && (!isMarked || m.Voters() > 1)
 }
-
-// MarkProven notes that a host has joined a state's era.
-func MarkProven(tx *store.Tx) { unproven.Delete(tx, eraKey) }
 
 // proveEra removes the mark once a host has joined.
 func (t *Term) proveEra() {
@@ -45,7 +40,7 @@ func (t *Term) proveEra() {
 			return
 		}
 		if t.member.hosts() > 0 {
-			_ = t.DB.Update(MarkProven) // or else it tries again
+			_ = t.DB.Update(func(tx *store.Tx) { unproven.Delete(tx, eraKey) }) // or else it tries again
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -44,17 +43,6 @@ func BeginEra(tx *store.Tx, after int64) {
 // Era returns a state's.
 func Era(tx *store.Tx) int64 { return eras.At(tx, eraKey) }
 
-// KeepEra stores the era that Config.MissingEra gives a state, before a change that would hide it.
-func KeepEra(tx *store.Tx, missing int64) { eras.Put(tx, eraKey, cmp.Or(Era(tx), missing)) }
-
-// eraOf is Era for this member's state, which may have been restored by a release that stored none.
-func (m *Member) eraOf(tx *store.Tx) int64 {
-	if era := Era(tx); era != 0 || m.config.MissingEra == nil {
-		return era
-	}
-	return m.config.MissingEra(tx)
-}
-
 // NamesOthers reports whether a state is that of one of several members.
 func NamesOthers(tx *store.Tx) bool { return len(positions.At(tx, positionKey).Members.Servers) > 1 }
 
@@ -79,7 +67,7 @@ func (m *Member) dial(address string) *rpc.Client {
 
 func envelopeOf(r *http.Request) (e envelope) {
 	_, session := rpc.Credentials(r)
-	_ = json.Unmarshal([]byte(session), &e) // a call with none is of the first era
+	_ = json.Unmarshal([]byte(session), &e) // guardRaft refuses a call with none
 	return e
 }
 
@@ -94,28 +82,8 @@ func (m *Member) guardEra(r *http.Request) (context.Context, error) {
 	return ctx, err
 }
 
-// namesNoEra is a key in the context of a call from the fifth release.
-type namesNoEra struct{}
-
-// refuseStranger lets a call from the fifth release through only from a member of this era's group, as while a fleet goes back to that release.
-func (m *Member) refuseStranger(ctx context.Context, request any) error {
-	if ctx.Value(namesNoEra{}) == nil || m.era == 0 || m.isOfGroup(string(request.(raft.WithRPCHeader).GetRPCHeader().Addr)) {
-		return nil
-	}
-	return errOtherEra
-}
-
-// isOfGroup reports whether an address is that of a member of this era. With an old or empty disk, only the gate knows those.
-func (m *Member) isOfGroup(address string) bool {
-	named := m.namedAtGate.Load()
-	return slices.Contains(m.expected(), address) || named != nil && slices.Contains(*named, address)
-}
-
 // guardRaft also refuses a call for another member, or else one that two addresses reach would count twice.
 func (m *Member) guardRaft(r *http.Request) (context.Context, error) {
-	if envelopeOf(r) == (envelope{}) {
-		return m.Guard(r.WithContext(context.WithValue(r.Context(), namesNoEra{}, true)))
-	}
 	ctx, err := m.guardEra(r)
 	if to := envelopeOf(r).To; err == nil && to != m.config.Address {
 		return nil, rpc.Errorf(rpc.Unavailable, "this coordinator is %s, and not %s", m.config.Address, to)

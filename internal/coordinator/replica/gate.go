@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -79,7 +78,6 @@ func (m *Member) passGate() (verdict, error) {
 	var sayFull sync.Once
 	for polls := 0; m.ctx.Err() == nil; polls++ {
 		v := judge(m.config.Address, heard)
-		m.namedAtGate.Store(&v.members)
 		isMember := slices.Contains(v.members, m.config.Address)
 		if v.passes() && isMember && polls > 0 && m.divergence() == "" {
 			m.setAwaited(nil)
@@ -166,10 +164,10 @@ func (m *Member) poll(ctx context.Context, addresses []string) map[string]answer
 		calls.Go(func() {
 			a, err := askStanding.Call(ctx, m.client(address), m.config.Address)
 			switch {
-			case err == nil && (a.Era == m.era || a.Address == "" && m.isOfGroup(address)): // see refuseStranger
+			case err == nil && a.Era == m.era:
 				mu.Lock()
 				defer mu.Unlock()
-				answers[cmp.Or(a.Address, address)] = a
+				answers[a.Address] = a
 			case err == nil && a.Era > m.era:
 				m.meetLaterEra(ctx, address, a)
 			case m.config.Unanswered != nil:

@@ -61,8 +61,6 @@ type Config struct {
 	Hosts func() int
 	// CheckRoom, if set, fails while the disk has no room for what a leader must store.
 	CheckRoom func() error
-	// MissingEra, if set, gives the era of a state that has stored none. It must be the same for all members.
-	MissingEra func(*store.Tx) int64
 	// LogBytes is how much of the log is kept once it has been applied. Zero is the default.
 	LogBytes int
 
@@ -91,8 +89,6 @@ type Member struct {
 	hasCompany atomic.Bool
 	// diverged has the addresses of those whose history keeps this member at the gate.
 	diverged sync.Map
-	// namedAtGate has the members of the gate's last verdict.
-	namedAtGate atomic.Pointer[[]string]
 
 	mu      sync.Mutex // no other lock is taken under it
 	clients map[route]*rpc.Client
@@ -114,7 +110,7 @@ func Open(config Config) (*Member, error) {
 	m := &Member{Guard: config.Guard, config: config, clients: map[route]*rpc.Client{}, seeds: config.Seeds}
 	m.ctx, m.stop = context.WithCancelCause(context.Background())
 	m.state = &state{member: m, db: config.State}
-	era, err := store.Read(config.State, m.eraOf)
+	era, err := store.Read(config.State, Era)
 	m.era, err = era, cmp.Or(err, m.state.load())
 	if err == nil {
 		err = m.findPlace()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -99,7 +98,7 @@ func (m *Member) admit(ctx context.Context, address string) (api.None, error) {
 	if ctx.Err() != nil { // it may only be slow, and asks again
 		return api.None{}, ctx.Err()
 	}
-	if err == nil && cmp.Or(a.Address, address) != address {
+	if err == nil && a.Address != address {
 		err = fmt.Errorf("from there, that address leads to the coordinator %s", a.Address)
 	}
 	if err != nil {

@@ -127,7 +127,7 @@ func (n *node) run(ctx context.Context) error {
 	m := must.Get(Open(Config{
 		State: must.Get(store.Open(filepath.Join(n.dir, "state"), store.Migration{})), LogPath: filepath.Join(n.dir, "log"),
 		Address: n.address, Seeds: n.seeds, LogBytes: n.logBytes, CheckRoom: n.checkRoom, lease: n.lease,
-		Hosts: func() int { return int(n.hosts.Load()) }, MissingEra: missingEra,
+		Hosts: func() int { return int(n.hosts.Load()) },
 		Dial:  func(address string) *rpc.Client { return rpc.NewClient(address, n.identity.Fingerprint, n.address) },
 		Guard: func(r *http.Request) (context.Context, error) { return r.Context(), nil },
 	}))

@@ -156,9 +156,6 @@ func isHeartbeat(request any) bool {
 }
 
 func receive[Reply any](ctx context.Context, m *Member, request any, data io.Reader) (reply Reply, err error) {
-	if err := m.refuseStranger(ctx, request); err != nil {
-		return reply, err
-	}
 	if m.IsAlone() {
 		m.yieldToGroup(request)
 	}

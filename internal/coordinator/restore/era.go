@@ -5,10 +5,7 @@
 package restore
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"time"
 
 	"lull.example/lull/internal/base/store"
@@ -16,7 +13,6 @@ import (
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/replica"
-	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -28,7 +24,7 @@ const (
 	firstKey    = "key"      // the name of that key
 	outdatedKey = "outdated" // why it must not be answered from
 	gapKey      = "gap"      // what may be missing since the last new era
-	eraKey      = "era"      // the gap comes from a release that has eras between coordinators
+	eraKey      = "era"      // the gap comes from a release that has eras between coordinators: see migrate.Era
 	backupKey   = "backup"   // the id of the backup that it was last restored from
 )
 
@@ -62,7 +58,6 @@ func Gap(tx *store.Tx) string { return facts.At(tx, gapKey) }
 
 // beginEra stores the orders with which a fleet goes on. It ends the breakpoints that count, since passes are missing from their counts, and returns their ids.
 func beginEra(tx *store.Tx, orders hostapi.Orders, action, gap string) (ended []int) {
-	replica.KeepEra(tx, MissingEra(tx))
 	for _, id := range orders.Intents.IDs() {
 		if orders.Intents.ByID[id].Counts() {
 			ended = append(ended, id)
@@ -78,33 +73,6 @@ func beginEra(tx *store.Tx, orders hostapi.Orders, action, gap string) (ended []
 	facts.Put(tx, eraKey, "yes")
 	access.AppendAudit(access.Administrator, action, gap)(tx)
 	return ended
-}
-
-// MissingEra returns the era that a restore by the fifth release began for hosts, but not for coordinators. It is 0 for any other state.
-// All who have joined since have the same, and those that were lost before have an earlier one.
-func MissingEra(tx *store.Tx) int64 {
-	if Gap(tx) == "" || facts.At(tx, eraKey) != "" {
-		return 0
-	}
-	return intents.Stored(tx).Commit.Era
-}
-
-// lastEra is the one that a state's next must follow.
-func lastEra(tx *store.Tx) int64 { return max(replica.Era(tx), MissingEra(tx)) }
-
-// BeginMissingEra stores an era for a lone coordinator that the fifth release has restored. Only a stored one can be proven by a host.
-func BeginMissingEra(h home.Home, db *store.DB, hasHost bool) {
-	lacksEra, _ := store.Read(db, func(tx *store.Tx) bool { // the disk reports its own trouble
-		return Gap(tx) != "" && facts.At(tx, eraKey) == "" && replica.Era(tx) == 0 && !replica.NamesOthers(tx)
-	})
-	if _, err := os.Stat(h.CoordinatorLog()); lacksEra && errors.Is(err, fs.ErrNotExist) {
-		_ = db.Update(func(tx *store.Tx) { // on a full disk, at the next start
-			replica.BeginEra(tx, lastEra(tx))
-			if hasHost {
-				replica.MarkProven(tx)
-			}
-		})
-	}
 }
 
 func timeText(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") }

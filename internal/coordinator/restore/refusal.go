@@ -163,7 +163,7 @@ func (r *Refusal) Recover(ctx context.Context) (api.Recovery, error) {
 		}
 		result.Gap = fmt.Sprintf("the coordinator's disk was lost before %s, so earlier hits, snapshots and entries of the audit log may be missing", timeText(time.Now()))
 		if r.IsAlone {
-			replica.BeginEra(tx, lastEra(tx))
+			replica.BeginEra(tx, 0)
 		}
 		result.Ended = beginEra(tx, orders, "recover", result.Gap)
 		result.Breakpoints = len(orders.Intents.ByID) - len(result.Ended)

@@ -51,7 +51,7 @@ func FromBackup(ctx context.Context, h home.Home, present *store.DB, path string
 	if isDone, err := isRestart(h, present, string(id)); isDone || err != nil {
 		return err
 	}
-	era, err := store.Read(present, lastEra)
+	era, err := store.Read(present, replica.Era)
 	if err != nil {
 		return err
 	}
@@ -160,7 +160,7 @@ func goOnAlone(db *store.DB, catchUp func(*store.Tx), after int64, action, gap s
 	}
 	return db.Update(func(tx *store.Tx) {
 		catchUp(tx)
-		replica.Detach(tx, max(after, lastEra(tx)))
+		replica.Detach(tx, after)
 		roster.NoteRestored(tx, intents.Stored(tx).Roster)
 		beginEra(tx, intents.Stored(tx), action, gap)
 	})

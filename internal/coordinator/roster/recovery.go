@@ -187,9 +187,6 @@ func (r *Roster) vet(request hostapi.JoinRequest) error {
 		}
 	})
 	if theirs.Fleet != "" && r.config.Hosts.Link(hostID(own.Roster, request.Name)) == nil { // or else it knows only what this term has told it
-		if r.config.Unsure && r.config.HasTicket {
-			r.config.Vouched()
-		}
 		r.config.Recoveries.vouched.Store(true)
 	}
 	r.config.Recoveries.called.Store(true)

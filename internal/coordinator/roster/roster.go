@@ -54,8 +54,6 @@ type Config struct {
 	IsAlone   func() bool
 	// Outdated ends the term, because a host has shown that the disk is old.
 	Outdated func(why string)
-	// Vouched is called when a host from before an Unsure start with a ticket has found nothing missing, and before anything rests on that.
-	Vouched func()
 
 	Caller    func(context.Context) Caller
 	CheckName func(host string) error

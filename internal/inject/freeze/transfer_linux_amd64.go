@@ -58,41 +58,15 @@ func finishTransfer(pid int, regs *unix.PtraceRegs) bool {
 	}
 	finisher, isThere := family.Finisher, family.HasFinisher
 	data, _ := binary.Append(nil, binary.LittleEndian, r) // it has a fixed size
-	if data = data[:size]; r.Whole != 0 && !family.HasLongFinisher(pid) {
-		data = r.inOneCall(pid, &next)
-	} else if r.Whole != 0 || next.R8 != r.R8 {
+	if r.Whole != 0 || next.R8 != r.R8 {
 		finisher, isThere = family.LongFinisher, family.HasLongFinisher
 	}
-	if data == nil || !isThere(pid) || proc.Poke(pid, next.Rsp, data) != nil {
+	if !isThere(pid) || proc.Poke(pid, next.Rsp, data[:size]) != nil {
 		return false
 	}
 	next.Rip, next.Rax = finisher+syscallSize, restartUnlessHandled
 	*regs = next
 	return true
-}
-
-// inOneCall is for a process that an earlier release started, which cannot make a second call. It aims
-// regs at a copy of all the vectors that are left, and returns the frame with those, or nil if there is no room.
-func (r *rest) inOneCall(pid int, regs *unix.PtraceRegs) (data []byte) {
-	const mostVectors = 192 // as large as a signal's frame, for which any stack but Go's has room
-	later, hasMessage := vector{r.NextSI, r.NextDX}, r.Messages[1].VectorCount > 0
-	if hasMessage {
-		later = vector{r.Messages[1].Vectors, r.Messages[1].VectorCount}
-	}
-	vectors := append([]vector{r.Begun}, make([]vector, later.Length)...)
-	regs.Rsp = below(r.SP, unsafe.Sizeof(r.FinishFrame)+unsafe.Sizeof(message{})+uintptr(binary.Size(vectors)))
-	if len(vectors) > mostVectors || r.SP-regs.Rsp > freeStack(pid, regs.R14, r.SP) || proc.Peek(pid, later.Base, vectors[1:]) != nil {
-		return nil
-	}
-	regs.Rsi = regs.Rsp + uint64(unsafe.Sizeof(r.FinishFrame))
-	m := message{Vectors: regs.Rsi + uint64(unsafe.Sizeof(message{})), VectorCount: uint64(len(vectors))}
-	if !hasMessage {
-		regs.Rsi, regs.Rdx = m.Vectors, m.VectorCount
-	}
-	for _, part := range []any{r.FinishFrame, m, vectors} {
-		data, _ = binary.Append(data, binary.LittleEndian, part) // each has a fixed size
-	}
-	return data
 }
 
 func frameOf(regs *unix.PtraceRegs) family.FinishFrame {

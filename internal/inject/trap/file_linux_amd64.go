@@ -82,9 +82,6 @@ func openFile(path string) (*mapping, error) {
 		return nil, err
 	}
 	info, err := m.file.Stat()
-	if err == nil {
-		m.silenceOlder(uint64(info.Size()))
-	}
 	if err != nil || info.Size() < int64(heapAt) || info.Size() > fileLimit || m.header.magic != fileMagic {
 		return nil, errors.Join(errForeign, err, m.close())
 	}

@@ -35,6 +35,14 @@ send h1.address kept h2.address
 sleep 2
 snapshot=$(as ada hits --json | jq -r '.hits[] | select(.kind == "snapshot").id')
 as ada save --hit "$snapshot" saved.lull
+# Hits that an agent is not there to copy are stored as a bundle, which makes the format 4.
+burst=$(as coordinator break till main.price --log 'burst {word}' --json | jq .id)
+away=$(as coordinator status --json | jq '.hosts[] | select(.name == "h1").agent_pid')
+kill -STOP "$away"
+send h1.address "[1-60]"
+kill -CONT "$away"
+sleep 3
+as coordinator clear "$burst"
 as ada break till main.price --capture --for 168h
 as coordinator break till main.price --log 'priced {word} at {o.Prices}' --for 168h
 as ada break till main.price --capture --hit-count '% 3' --for 168h
