@@ -48,6 +48,10 @@ func Build(ctx context.Context, args []string, stdio Stdio) error {
 	if err != nil {
 		return err
 	}
+	if target := env.GOOS + "/" + env.GOARCH; target != "linux/amd64" && stdio.Err != nil {
+		fmt.Fprintf(stdio.Err, "lull: warning: this builds for %s, and lull runs services on linux/amd64 only. "+
+			"No agent can run the program, and it lacks some of lull's additions. To debug it, set GOOS=linux GOARCH=amd64.\n", target)
+	}
 	cmd := exec.CommandContext(ctx, "go", slices.Concat([]string{"build"}, chdir, flags)...)
 	if other != "" {
 		cmd.Env = append(os.Environ(), nextToolexec+"="+other)
@@ -106,10 +110,10 @@ func flagName(arg string) string {
 	return name
 }
 
-type goEnv struct{ GOVERSION, GOARCH, GOFLAGS string }
+type goEnv struct{ GOVERSION, GOOS, GOARCH, GOFLAGS string }
 
 func readGoEnv(ctx context.Context, chdir []string) (goEnv, error) {
-	out, err := exec.CommandContext(ctx, "go", slices.Concat([]string{"env"}, chdir, []string{"-json", "GOVERSION", "GOARCH", "GOFLAGS"})...).Output()
+	out, err := exec.CommandContext(ctx, "go", slices.Concat([]string{"env"}, chdir, []string{"-json", "GOVERSION", "GOOS", "GOARCH", "GOFLAGS"})...).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		return goEnv{}, fmt.Errorf("go env failed: %s", strings.TrimSpace(string(exit.Stderr)))
 	}

@@ -110,11 +110,11 @@ func TestBuildFlags(t *testing.T) {
 		env        goEnv
 		args, want string
 	}{
-		{goEnv{"go1.27rc1", "amd64", "'--gcflags=all=-m -l'"}, "--debug-main", "-N -l"},
+		{goEnv{"go1.27rc1", "linux", "amd64", "'--gcflags=all=-m -l'"}, "--debug-main", "-N -l"},
 		{usual, "-compiler gccgo", "-compiler"},
 		{usual, "--debug-main -gcflags=all=-m", "-N -l"},
-		{goEnv{"go1.24.3", "amd64", ""}, "", "newer Go"},
-		{goEnv{"go1.26.0", "386", ""}, "", "GOARCH=amd64"},
+		{goEnv{"go1.24.3", "linux", "amd64", ""}, "", "newer Go"},
+		{goEnv{"go1.26.0", "linux", "386", ""}, "", "GOARCH=amd64"},
 	} {
 		if _, err := buildFlags("lull", c.env, strings.Fields(c.args)); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%+v %s: %v", c.env, c.args, err)

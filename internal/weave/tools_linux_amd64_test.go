@@ -3,7 +3,9 @@ package weave
 import (
 	"debug/dwarf"
 	"debug/elf"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -31,6 +33,24 @@ func TestStrippingBuildBesideAnotherTool(t *testing.T) {
 	defer exe.Close()
 	if exe.Section(".symtab") == nil || exe.Section(".debug_info") == nil || !strings.Contains(said.String(), "keeping the symbols") {
 		t.Errorf("the program was stripped, or nothing said that it was not: %s", &said)
+	}
+}
+
+// The go command is a stand-in, since a first build for another machine takes long.
+func TestABuildThatNoAgentCanRunSaysSo(t *testing.T) {
+	dir := t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\n[ $1 = build ] || exec '%s' \"$@\"\n", must.Get(exec.LookPath("go")))
+	must.Succeed(t, os.CopyFS(dir, fstest.MapFS{"go": {Data: []byte(script), Mode: 0o700}}))
+	t.Setenv("PATH", dir+":"+os.Getenv("PATH"))
+	for target, warns := range map[string]bool{"linux/amd64": false, "linux/arm64": true, "darwin/amd64": true} {
+		system, machine, _ := strings.Cut(target, "/")
+		t.Setenv("GOOS", system)
+		t.Setenv("GOARCH", machine)
+		var said strings.Builder
+		must.Succeed(t, Build(t.Context(), nil, Stdio{Err: &said}))
+		if strings.Contains(said.String(), "this builds for "+target) != warns || strings.Contains(said.String(), "No agent can run") != warns {
+			t.Errorf("for %s it said %q", target, &said)
+		}
 	}
 }
 
