@@ -166,6 +166,26 @@ func TestMineFiresInAPoolsWorker(t *testing.T) {
 	}
 }
 
+func TestMineFiresInAWorkerWhoseContextIsTheProgramsOwn(t *testing.T) {
+	f := start(t)
+	ada := f.Invite("ada", api.RoleDebug)
+	set(ada, "main.leaf", "--mine", "--capture")
+	var names []string
+	for _, pool := range []string{"lazy", "pool"} { // bob starts the lazy worker
+		for _, context := range []string{"boxed", "layered", "merged", "pointer", "value"} {
+			name := pool + "-" + context
+			f.send("/"+pool+"/stranger?context="+context, "Lull-Tag", "bob")
+			f.send("/"+pool+"/"+name+"?context="+context, "Lull-Tag", "ada")
+			names = append(names, name)
+			rig.Until(t, name+" is listed or told of", func() bool { return f.accountedFor() >= len(names) })
+			if b := f.breakpoints()[0]; len(b.Faults) > 0 {
+				t.Fatalf("after %s the owner is told %+v", name, b.Faults)
+			}
+		}
+	}
+	f.expect(strings.Join(names, " "))
+}
+
 func TestMineStopsInAPoolsWorker(t *testing.T) {
 	f := start(t)
 	set(f.Admin, "main.leaf", "--mine")

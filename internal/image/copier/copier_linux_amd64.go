@@ -323,7 +323,7 @@ func (c *copying) trace(m *image.Image, g goroutine, s *stack, isDoubted bool) (
 	}
 	// What the goroutine's record says, and each context on its stack. Any of those may be left over from earlier work.
 	recorded := m.Chain
-	live, dead := c.contexts(s)
+	live, dead := c.contexts(s, recorded.Inbound == 0 || recorded.Unproven)
 	if isDoubted {
 		dead = append(dead, c.jobContexts(s)...)
 	}

@@ -27,7 +27,7 @@ func (c *copying) jobContexts(s *stack) (contexts []uint64) {
 	for _, job := range jobs {
 		for fields := slices.Clone(c.data.view(job, jobWords*word)); len(fields) >= 2*word; fields = fields[word:] {
 			table, data := binary.LittleEndian.Uint64(fields), binary.LittleEndian.Uint64(fields[word:])
-			if c.looksLikeInterface(table, data) && c.dynamicTypeOf(table).isContext && !slices.Contains(contexts, data) {
+			if c.isContext(table, data) && !slices.Contains(contexts, data) {
 				contexts = append(contexts, data)
 			}
 		}

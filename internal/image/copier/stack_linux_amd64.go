@@ -143,23 +143,26 @@ func (s *stack) keepInnermost() {
 }
 
 // contexts returns the second words of what look like contexts: those in use and the rest, innermost first.
-func (c *copying) contexts(s *stack) (live, dead []uint64) {
+// With withParents, each is followed by those of its parents that only its type leads to.
+func (c *copying) contexts(s *stack, withParents bool) (live, dead []uint64) {
 	const maxSearched, maxContexts = 64, 256
-	isContext := func(first, second uint64) bool {
-		return c.looksLikeInterface(first, second) && c.dynamicTypeOf(first).isContext
-	}
-	for i := 1; i < len(goruntime.ArgumentRegisters); i++ {
-		if word := s.thread.General[goruntime.ArgumentRegisters[i]]; isContext(s.thread.General[goruntime.ArgumentRegisters[i-1]], word) {
-			live = append(live, word)
+	parents := parentSearch{copying: c, seen: map[uint64]bool{}}
+	add := func(list *[]uint64, first, second uint64) {
+		if !c.isContext(first, second) {
+			return
+		}
+		if *list = append(*list, second); withParents {
+			*list = parents.add(*list, first, second)
 		}
 	}
+	for i := 1; i < len(goruntime.ArgumentRegisters); i++ {
+		add(&live, s.thread.General[goruntime.ArgumentRegisters[i-1]], s.thread.General[goruntime.ArgumentRegisters[i]])
+	}
 	for i := 1; i < len(s.words) && s.words[i].depth < maxSearched; i++ {
-		switch w := s.words[i]; {
-		case !isContext(s.words[i-1].value, w.value):
-		case w.live:
-			live = append(live, w.value)
-		default:
-			dead = append(dead, w.value)
+		if w := s.words[i]; w.live {
+			add(&live, s.words[i-1].value, w.value)
+		} else {
+			add(&dead, s.words[i-1].value, w.value)
 		}
 	}
 	seen := map[uint64]bool{}

@@ -23,6 +23,8 @@ type filter struct {
 	isWanted    func(request *cond.Expr) *cond.Expr
 	// isAnothers tests the data word of a context. A pass in such a job has marks, and is Doubted.
 	isAnothers func(context *cond.Expr) *cond.Expr
+	// requestsAt returns forms of the request that a place's Context is of. The later ones are smaller, and find fewer.
+	requestsAt func(Place) []*cond.Expr
 	// verdicts are forms of the value of a pass that is a hit. The later ones are smaller, and prove less.
 	verdicts []*cond.Expr
 }
@@ -74,6 +76,7 @@ func (b Breakpoint) filter(exe io.ReaderAt) (f filter, _ error) {
 		return test
 	}
 	f.isAnothers = func(context *cond.Expr) *cond.Expr { return isAnothers(woven, context) }
+	f.requestsAt = func(place Place) []*cond.Expr { return requestsAt(program, place) }
 	searched := cond.If(mayBeDisputed(program, woven), marked(marks|Doubted), marked(marks|InHandler))
 	for _, inHandler := range []*cond.Expr{searched, marked(marks | Doubted)} {
 		f.verdicts = append(f.verdicts, cond.If(runsHandler(woven), inHandler, marked(marks)))
@@ -83,16 +86,16 @@ func (b Breakpoint) filter(exe io.ReaderAt) (f filter, _ error) {
 
 // compile returns the code for a place, with the first form of the filter that fits.
 func (p *Process) compile(f filter, place Place, bias uint64) (code []byte, err error) {
-	contexts := []*cond.Expr{nil}
+	requests := []*cond.Expr{nil}
 	if f.isOwn != nil && place.Context != nil {
-		contexts = []*cond.Expr{place.Context, nil}
+		requests = append(f.requestsAt(place), nil)
 	}
 	for i, verdict := range f.verdicts {
 		if i == 0 && f.isAnothers != nil && place.JobContext != nil {
 			verdict = cond.If(cond.Try(f.isAnothers(place.JobContext), cond.Const(0)), marked(f.marks|Doubted), verdict)
 		}
-		for _, context := range contexts {
-			code, err = cond.Compile(f.around(place, context, verdict), bias, p.pluginBiases()...)
+		for _, request := range requests {
+			code, err = cond.Compile(f.around(place, request, verdict), bias, p.pluginBiases()...)
 			if !errors.Is(err, cond.ErrTooComplex) {
 				return code, err
 			}
@@ -101,11 +104,11 @@ func (p *Process) compile(f filter, place Place, bias uint64) (code []byte, err 
 	return code, err
 }
 
-// around returns the whole test of a pass. The context may be nil.
+// around returns the whole test of a pass. The request is that of the line's context, and may be nil.
 //
 // A goroutine that runs no handler may be a pool's worker, with any request's job. The line's context says whose that is.
 // If it does not, a pass that meets the condition fails with cond.NoOwner, so that it is counted and not missed in silence.
-func (f filter) around(place Place, context, verdict *cond.Expr) *cond.Expr {
+func (f filter) around(place Place, request, verdict *cond.Expr) *cond.Expr {
 	condition, label := place.Condition, func(verdict *cond.Expr) *cond.Expr { return verdict }
 	if place.MayBeFreed != nil {
 		if condition != nil {
@@ -118,16 +121,19 @@ func (f filter) around(place Place, context, verdict *cond.Expr) *cond.Expr {
 	if f.isOwn == nil {
 		return onlyIf(both(f.isG, condition), label(verdict))
 	}
-	mayBeWanted, inWorker := cond.Not(f.runsHandler), cond.Fail(cond.NoOwner)
-	if context != nil {
-		inContext := func(test func(request *cond.Expr) *cond.Expr, unreadable uint64) *cond.Expr {
-			return cond.Try(cond.Let(requestIn(context), test), cond.Const(unreadable))
-		}
-		isNoneOrWanted := func(request *cond.Expr) *cond.Expr { return cond.Or(cond.Not(request), f.isWanted(request)) }
-		mayBeWanted = cond.And(mayBeWanted, inContext(isNoneOrWanted, 1))
-		inWorker = cond.Require(inContext(f.isWanted, 0), cond.NoOwner, marked(f.marks|InContext))
+	if request == nil {
+		mayBeWanted := cond.Or(f.isOwn, cond.Not(f.runsHandler))
+		return onlyIf(both(f.isG, both(mayBeWanted, condition)), label(cond.If(f.isOwn, verdict, cond.Fail(cond.NoOwner))))
 	}
-	return onlyIf(both(f.isG, both(cond.Or(f.isOwn, mayBeWanted), condition)), label(cond.If(f.isOwn, verdict, inWorker)))
+	const anothers, own, inContext, unknown = 0, 1, 2, 3 // whose the pass is
+	inWorker := cond.Let(request, func(request *cond.Expr) *cond.Expr {
+		return cond.If(request, cond.If(f.isWanted(request), cond.Const(inContext), cond.Const(anothers)), cond.Const(unknown))
+	})
+	whose := cond.If(f.isOwn, cond.Const(own), cond.If(f.runsHandler, cond.Const(anothers), cond.Try(inWorker, cond.Const(unknown))))
+	return onlyIf(f.isG, cond.Let(whose, func(whose *cond.Expr) *cond.Expr {
+		byContext := cond.Require(cond.Equal(whose, cond.Const(inContext)), cond.NoOwner, marked(f.marks|InContext))
+		return onlyIf(both(whose, condition), label(cond.If(cond.Equal(whose, cond.Const(own)), verdict, byContext)))
+	}))
 }
 
 func marked(marks Marks) *cond.Expr { return cond.Const(uint64(marks)<<marksAt | 1) }

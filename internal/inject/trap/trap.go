@@ -148,7 +148,9 @@ type Place struct {
 	Condition *cond.Expr
 	// Context, if not nil, is the data word of a context.Context here. It may fail. By it, an Owner's work is found in a pool's worker.
 	Context *cond.Expr `json:",omitempty"`
-	// JobContext, if not nil, is the same for a context that an argument holds. If that is another request's, a handler's pass is Doubted.
+	// ContextMethods, if not nil, is that context's first word. Its type says where a context of the program's own has its parents.
+	ContextMethods *cond.Expr `json:",omitempty"`
+	// JobContext, if not nil, is like Context, for a context that an argument holds. If that is another request's, a handler's pass is Doubted.
 	JobContext *cond.Expr `json:",omitempty"`
 	// MayBeFreed, if not nil, is true when the Condition may have read freed memory. A hit is then Unsure, and a miss is counted as cond.MayBeFreed.
 	MayBeFreed *cond.Expr `json:",omitempty"`

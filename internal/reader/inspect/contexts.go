@@ -40,25 +40,28 @@ func (st *still) contexts(ofHandler bool) iter.Seq[uint64] {
 
 const maxContextFrames = 64
 
-// contextCode returns the stub's code for the data word of a frame's innermost context, or nil.
-func (s *scope) contextCode() *cond.Expr {
+// contextCode returns the stub's code for the two words of a frame's innermost context. Either may be nil.
+func (s *scope) contextCode() (methods, data *cond.Expr) {
 	for _, b := range slices.Backward(s.frames[0].bindings(isContext)) {
 		switch {
 		case !b.Found():
 		case b.Escaped || b.InClosure != 0:
 			if addr, err := b.stubAddr(); err == nil {
-				return cond.Load(cond.Offset(addr, wordSize), wordSize)
+				return wordAt(addr, 0), wordAt(addr, wordSize)
 			}
 		default:
-			if code, err := b.code(wordSize, wordSize); err == nil {
-				return code
+			if data, err := b.code(wordSize, wordSize); err == nil {
+				if methods, err := b.code(0, wordSize); err == nil {
+					return methods, data
+				}
+				return nil, data
 			}
 		}
 	}
-	return nil
+	return nil, nil
 }
 
-// jobContextCode is contextCode for a field of the struct that one of the frame's arguments points to.
+// jobContextCode returns the code for the data word of a context in the struct that one of the frame's arguments points to.
 func (s *scope) jobContextCode() *cond.Expr {
 	isArgument := func(b *binding) bool { return b.Type != nil && b.Argument && !b.Captured && !b.Escaped }
 	for _, b := range slices.Backward(s.frames[0].bindings(isArgument)) {

@@ -105,7 +105,8 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 		if i < maxWarmed {
 			scope := p.scopeAt(s, site)
 			scope.bindings() // so that the first hit finds them located
-			place.Context, place.JobContext = scope.contextCode(), scope.jobContextCode()
+			place.ContextMethods, place.Context = scope.contextCode()
+			place.JobContext = scope.jobContextCode()
 		}
 		found.Depths[place.PC] = site.Depth
 		if name := symbols.DisplayName(site.Func.Name); name != found.Function {

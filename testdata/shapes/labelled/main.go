@@ -127,6 +127,9 @@ func answer(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServ
 
 func handOver(_ http.ResponseWriter, r *http.Request) {
 	j := job{r.Context(), r.PathValue("name"), make(chan struct{})}
+	if wrap := ownContexts[r.FormValue("context")]; wrap != nil {
+		j.ctx = wrap(j.ctx)
+	}
 	switch r.PathValue("way") {
 	case "child":
 		go j.run()
