@@ -110,11 +110,11 @@ func (c *Service) unshownSnapshots(ctx context.Context, id int, seen *api.Seen) 
 
 // letGoSnapshot gives a breakpoint back the place that a snapshot has taken. The snapshot can still be read.
 func (c *Service) letGoSnapshot(ctx context.Context, hit api.Hit) {
-	record := hostapi.HitRecord{Hit: hit, MissedTurn: true}
-	if stored, err := c.Hits.Recording(hit.ID); err == nil {
-		record.Hit, record.Judgement = stored.Hit, stored.Judgement
+	record, err := c.Hits.Recording(hit.ID) // the whole of it, or else a worse reading might take its place
+	if err != nil {
+		record = hostapi.HitRecord{Hit: hit}
 	}
-	record.LetGo, record.Note = true, hit.Note
+	record.MissedTurn, record.LetGo, record.Note = true, true, hit.Note
 	c.Hits.KeepSoon(hit.Host, record, func(error) {}) // the database reports its own trouble
 	c.AwaitGivenBack(ctx)
 }
