@@ -1,6 +1,8 @@
 package sharing
 
 import (
+	"os"
+	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -59,5 +61,42 @@ func TestAFleetFoundedAsThreeGoesOnAloneOnlyWhenTold(t *testing.T) {
 				t.Error("a lone fleet's home was taken for that of a new fleet of three")
 			}
 		})
+	}
+}
+
+func TestThreeGoOnOnceTheirNewestDisksAreBackOneAtATime(t *testing.T) {
+	t.Parallel()
+	c := countersIn(t, fleettest.Config{Hosts: 1, Coordinators: 3, FoundThree: true})
+	copyDisks := func() (putBack []func() error) {
+		for _, d := range c.Coordinators {
+			putBack = append(putBack, rig.Must(d.CopyDisk()))
+		}
+		return putBack
+	}
+	old := copyDisks()
+	for _, d := range c.Coordinators {
+		rig.Check(t, d.Restart())
+	}
+	rig.Check(t, c.AwaitCoordinators(t.Context()))
+	c.awaitProcesses(1)
+	ada := c.Invite("ada", api.RoleDebug)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "newest")
+	newest := copyDisks()
+	for i, d := range c.Coordinators {
+		rig.Check(t, old[i]())
+		rig.Check(t, d.Restart())
+	}
+	c.awaitRefusal(c.Hosts...)
+
+	for i, d := range c.Coordinators {
+		rig.Check(t, newest[i]())
+		rig.Check(t, d.Restart())
+		if i < 2 {
+			rig.Until(t, d.Name+" stays out", func() bool { return strings.Contains(string(rig.Must(os.ReadFile(d.Home+".log"))), "another history") })
+		}
+	}
+	rig.Check(t, c.AwaitCoordinators(t.Context()))
+	if kept := rig.Ask[api.BreakpointList](ada, "breakpoints").Breakpoints; len(kept) != 1 {
+		t.Errorf("there are %d breakpoints", len(kept))
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/hashicorp/raft"
+
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
@@ -168,4 +170,17 @@ func TestTheFounderOfTwoCatchesUpFromItsLoneDisk(t *testing.T) {
 	g.nodes[0].start()
 	g.awaitReady(2)
 	g.expectEverywhere("alone", "together")
+}
+
+// The fifth release sent such calls, and one of its members may have been lost before a restore.
+func TestACallThatNamesNoEraOrMemberIsRefused(t *testing.T) {
+	g := newGroup(t, 2, 0)
+	leader, term := g.leader()
+	client := rpc.NewClient(leader.address, g.identity.Fingerprint, "")
+	defer client.Close()
+	from := []byte(g.followers()[0].address)
+	header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: from, Addr: from}
+	if _, err := appendEntries.Call(t.Context(), client, &raft.AppendEntriesRequest{RPCHeader: header, Term: term.number + 100}); err == nil {
+		t.Error("the call was taken")
+	}
 }

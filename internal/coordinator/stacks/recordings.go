@@ -8,8 +8,8 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/reach"
-	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/migrate"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/token"
@@ -32,7 +32,7 @@ func (c *Service) openRecording(ctx context.Context, id string, detail api.Detai
 	case image.IsStack(record.Stack):
 		stack, err = image.ParseStack(record.Stack)
 	case record.Stack != nil:
-		r.Frames, err = hostapi.JoinStored(ctx, record.Stack)
+		r.Frames, err = migrate.Frames(ctx, record.Stack)
 		return r, err
 	case stack == nil && record.Kind == api.HitSnapshot && !record.Skipped:
 		err = c.NoSnapshot(id)

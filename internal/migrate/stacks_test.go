@@ -1,4 +1,4 @@
-package hostapi
+package migrate
 
 import (
 	"bytes"
@@ -16,24 +16,24 @@ import (
 )
 
 // Pack is how format 2 packed a segment.
-func Pack(segment api.Segment) PackedSegment {
+func Pack(segment api.Segment) packedSegment {
 	return snappy.Encode(nil, must.Get(cbor.Marshal(segment)))
 }
 
 func TestStoredStackJoinsWhatItHas(t *testing.T) {
 	near, far := token.Link{Incarnation: 1, Sequence: 1}, token.Link{Incarnation: 2, Sequence: 1}
-	stored := StoredStack{
+	stored := storedStack{
 		First:   Pack(api.Segment{Frames: []api.Frame{{Function: "inner"}, {Function: "outer"}}, Caller: near}),
-		Callers: []Caller{{near, Pack(api.Segment{Frames: []api.Frame{{Function: "caller"}}, Caller: far})}},
+		Callers: []storedCaller{{near, Pack(api.Segment{Frames: []api.Frame{{Function: "caller"}}, Caller: far})}},
 	}
-	frames, err := JoinStored(t.Context(), must.Get(cbor.Marshal(stored)))
+	frames, err := Frames(t.Context(), must.Get(cbor.Marshal(stored)))
 	if err != nil || len(frames) != 4 {
 		t.Fatalf("%d frames, %v", len(frames), err)
 	}
 	if frames[2].Function != "caller" || frames[2].Hop != 1 || frames[3].Gap != api.GapUnreachable {
 		t.Errorf("the callers are %+v", frames[2:])
 	}
-	if _, err := (StoredStack{First: PackedSegment("damaged")}).Join(t.Context()); err == nil {
+	if _, err := (storedStack{First: packedSegment("damaged")}).Join(t.Context()); err == nil {
 		t.Error("a damaged stack was read")
 	}
 }
@@ -46,7 +46,7 @@ func TestStacksOfFormat1Open(t *testing.T) {
 		{Function: "caller", Hop: 1},
 	}
 	for stack := range bytes.Lines(must.Get(os.ReadFile("testdata/format1-stacks.jsonl"))) {
-		if got, err := JoinStored(t.Context(), stack); err != nil || !reflect.DeepEqual(got, want) {
+		if got, err := Frames(t.Context(), stack); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s gave %+v, %v", stack, got, err)
 		}
 	}

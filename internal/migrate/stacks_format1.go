@@ -1,4 +1,4 @@
-package hostapi
+package migrate
 
 import (
 	"bytes"
@@ -8,20 +8,21 @@ import (
 	"io"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
 )
 
 // joinFormat1 reads a stack that was stored in format 1, which is JSON. A stop's
 // is joined already, and the parts of a capture's are deflated JSON.
 func joinFormat1(ctx context.Context, data []byte) ([]api.Frame, error) {
 	var stored struct {
-		StoredStack
+		storedStack
 		Frames []api.Frame `json:"frames"`
 	}
 	if err := json.Unmarshal(data, &stored); err != nil || stored.First == nil {
 		return stored.Frames, err
 	}
-	return stored.join(ctx, func(p PackedSegment) (segment api.Segment, err error) {
-		err = json.NewDecoder(io.LimitReader(flate.NewReader(bytes.NewReader(p)), MaxRequestBytes)).Decode(&segment)
+	return stored.join(ctx, func(p packedSegment) (segment api.Segment, err error) {
+		err = json.NewDecoder(io.LimitReader(flate.NewReader(bytes.NewReader(p)), hostapi.MaxRequestBytes)).Decode(&segment)
 		return segment, err
 	})
 }

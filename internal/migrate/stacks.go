@@ -1,4 +1,4 @@
-package hostapi
+package migrate
 
 import (
 	"bytes"
@@ -11,34 +11,34 @@ import (
 	"github.com/klauspost/compress/snappy"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/token"
 )
 
-// Formats 1 and 2 stored a stack as its rendered segments.
+// Formats 1 and 2 stored a stack as its rendered segments. Those stay as they are, and are converted each time they are read.
 
-// A PackedSegment is an api.Segment, as CBOR in a Snappy block.
-type PackedSegment []byte
+// A packedSegment is an api.Segment, as CBOR in a Snappy block.
+type packedSegment []byte
 
-// A Caller is the segment that waits on a call.
-type Caller struct {
+// A storedCaller is the segment that waits on a call.
+type storedCaller struct {
 	Link    token.Link    `json:"link"`
-	Segment PackedSegment `json:"segment"`
+	Segment packedSegment `json:"segment"`
 }
 
-// A StoredStack is a hit's stack.
-type StoredStack struct {
-	First   PackedSegment `json:"first,omitempty"`
-	Callers []Caller      `json:"callers,omitempty"`
+// A storedStack is a hit's stack.
+type storedStack struct {
+	First   packedSegment  `json:"first,omitempty"`
+	Callers []storedCaller `json:"callers,omitempty"`
 }
 
 // A program's names and strings need not be UTF-8. Only a bad option is an error.
 var unpacking, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32}.DecMode()
 
-// Unpack undoes Pack.
-func (p PackedSegment) Unpack() (segment api.Segment, err error) {
-	if size, _ := snappy.DecodedLen(p); size > MaxRequestBytes {
-		return segment, fmt.Errorf("a part of the stack is larger than the limit of %d bytes", MaxRequestBytes)
+func (p packedSegment) Unpack() (segment api.Segment, err error) {
+	if size, _ := snappy.DecodedLen(p); size > hostapi.MaxRequestBytes {
+		return segment, fmt.Errorf("a part of the stack is larger than the limit of %d bytes", hostapi.MaxRequestBytes)
 	}
 	data, err := snappy.Decode(nil, p)
 	if err == nil {
@@ -48,11 +48,11 @@ func (p PackedSegment) Unpack() (segment api.Segment, err error) {
 }
 
 // Join returns the stack's frames. A caller that was not stored is unreachable.
-func (s StoredStack) Join(ctx context.Context) ([]api.Frame, error) {
-	return s.join(ctx, PackedSegment.Unpack)
+func (s storedStack) Join(ctx context.Context) ([]api.Frame, error) {
+	return s.join(ctx, packedSegment.Unpack)
 }
 
-func (s StoredStack) join(ctx context.Context, unpack func(PackedSegment) (api.Segment, error)) ([]api.Frame, error) {
+func (s storedStack) join(ctx context.Context, unpack func(packedSegment) (api.Segment, error)) ([]api.Frame, error) {
 	callers := map[token.Link]func() (api.Segment, error){}
 	for _, caller := range s.Callers {
 		segment := sync.OnceValues(func() (api.Segment, error) { return unpack(caller.Segment) })
@@ -71,12 +71,12 @@ func (s StoredStack) join(ctx context.Context, unpack func(PackedSegment) (api.S
 	}), nil
 }
 
-// JoinStored returns the frames of a stack as format 1 or 2 stored it.
-func JoinStored(ctx context.Context, data []byte) ([]api.Frame, error) {
+// Frames returns the frames of a stack as format 1 or 2 stored it.
+func Frames(ctx context.Context, data []byte) ([]api.Frame, error) {
 	if bytes.HasPrefix(data, []byte("{")) {
 		return joinFormat1(ctx, data)
 	}
-	var stored StoredStack
+	var stored storedStack
 	if err := unpacking.Unmarshal(data, &stored); err != nil {
 		return nil, err
 	}
