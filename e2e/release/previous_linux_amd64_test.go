@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -52,6 +53,7 @@ func TestUpgradeStrandsNoHitOrTrap(t *testing.T) {
 	}
 	awaitHits(old.user("admin"), 6+3)
 	old.user("admin").Do("clear", "--all")
+	old.user("admin").Do("break", "pricing", "main.quote", "--if", "quantity == 9")
 	agent := rig.Must(proc.Identify(rig.Ask[api.Status](old.user("admin"), "status").Hosts[0].AgentPID))
 	rig.Check(t, syscall.Kill(watchdog.Pid, syscall.SIGKILL))
 	rig.Until(t, "the agent follows its watchdog", func() bool { return !agent.Alive() })
@@ -66,9 +68,21 @@ func TestUpgradeStrandsNoHitOrTrap(t *testing.T) {
 	admin.Do("pause")
 	admin.Do("continue")
 	order()
+	var stopped sync.WaitGroup // by the breakpoint that the last release armed
+	stopped.Go(func() {
+		if response, err := http.Get("http://" + old.addressOf("checkout") + "/?quantity=9"); err != nil || response.Body.Close() != nil {
+			t.Errorf("the stopped request failed: %v", err)
+		}
+	})
+	admin.Wait()
+	if got := admin.Print("quantity"); got != "9" {
+		t.Errorf("the stop has the quantity %s", got)
+	}
+	admin.Finish()
+	stopped.Wait()
 	admin.Do("break", "pricing", "main.quote", "--capture")
 	order()
-	awaitHits(admin, 6+3+1)
+	awaitHits(admin, 6+3+2)
 	admin.Do("clear", "--all")
 	if slices.ContainsFunc(services, hasExited) {
 		t.Error("a service has exited")
@@ -80,5 +94,5 @@ func TestUpgradeStrandsNoHitOrTrap(t *testing.T) {
 	startShop(next)
 	admin.Do("break", "pricing", "main.quote", "--capture")
 	order()
-	awaitHits(admin, 6+3+2)
+	awaitHits(admin, 6+3+3)
 }

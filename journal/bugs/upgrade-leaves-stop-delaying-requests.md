@@ -7,4 +7,4 @@
 - **Cost:** The traps stay until the service restarts, so each pass still takes a signal.
 - **Test:** `TestAnOlderReleasesBreakpointsAreSilenced`.
 
-**Since then.** Only the last release's running services can be [upgraded](../forward-only.md), so this fix and its test are gone.
+**Since then.** Only the last release's running services can be [upgraded](../forward-only.md), so this fix and its test are gone. `TestUpgradeStrandsNoHitOrTrap` keeps a stop of that release armed.
