@@ -9,7 +9,7 @@ A model reviewer compared that manual with an older list of promises, and found 
 | | Clocks differ by at most 15 ms | [cut-host-passes-tolerance](bugs/cut-host-passes-tolerance.md) |
 | | Nothing runs in a pause | [service-works-in-pause](bugs/service-works-in-pause.md) |
 | | Calls return whole counts | [pause-cuts-transfer-short](bugs/pause-cuts-transfer-short.md) |
-| | No data is lost, and sockets' options are put back | [pause-loses-closed-senders-last-data](bugs/pause-loses-closed-senders-last-data.md), [pause-stalls-stream-later](bugs/pause-stalls-stream-later.md) |
+| | Sockets' options are put back | [pause-stalls-stream-later](bugs/pause-stalls-stream-later.md) |
 | | A condition with no value is refused | [valueless-condition-accepted](bugs/valueless-condition-accepted.md) |
 | | Hits keep their order | [waiting-message-is-overtaken](bugs/waiting-message-is-overtaken.md) |
 | | A vanished editor's hold ends | [tunnelled-editor-holds-fleet-when-gone](bugs/tunnelled-editor-holds-fleet-when-gone.md) |

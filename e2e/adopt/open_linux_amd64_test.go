@@ -97,39 +97,3 @@ os.execv(sys.argv[1], sys.argv[1:])`, service(), freeAddress())
 	moved := due().Sub(before)
 	knownbug.Expect(t, "inherited-timerfd-rings-in-pause", showsIf(moved < pauseLength/2, "a pause of %v put it off by %v", pauseLength, moved))
 }
-
-// The sender has more left than a buffer can grow to, and gives up sooner than lull can end a pause.
-func TestAnImpatientSenderThatHasClosedLosesNothingInAPause(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("it needs root")
-	}
-	const size = 48 << 20
-	r := newSite(t)
-	hurry := filepath.Join(r.Dir, "hurry")
-	r.start(nil, python(t, `import os, signal, socket, sys, time
-listener, sender, force_buffer = socket.create_server(('127.0.0.1', 0)), socket.socket(), 32
-sender.setsockopt(socket.SOL_SOCKET, force_buffer, int(sys.argv[2]))
-sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 200)
-sender.connect(listener.getsockname())
-receiver, got = listener.accept()[0], 0
-receiver.settimeout(5)
-try:
-    sender.sendall(bytes(int(sys.argv[2])))
-except OSError: pass
-sender.close()
-print('closed')
-try:
-    while part := receiver.recv(1 << 16):
-        got += len(part)
-        time.sleep(0 if os.path.exists(sys.argv[1]) else 0.01)
-except OSError: pass
-print('got:', got)
-signal.pause()`, hurry, strconv.Itoa(size))...)
-	r.output("closed")
-	_, _ = r.Run(t.Context(), "pause") // lull may end it by itself
-	time.Sleep(2 * pauseLength)
-	_, _ = r.Run(t.Context(), "continue")
-	rig.Check(t, os.WriteFile(hurry, nil, 0o600))
-	got := rig.Must(strconv.Atoi(r.output("got:")))
-	knownbug.ExpectSometimes(t, "pause-loses-closed-senders-last-data", showsIf(got < size, "%d of %d bytes arrived", got, size))
-}

@@ -10,4 +10,4 @@ Found while fixing [closed-socket-reset](closed-socket-reset.md). With a `TCP_US
 
 **Cost.** A live stream from another host, whose buffer is half full in a pause, now gets room for 8 MiB in a short pause too, and keeps it. A pause in which some buffer is full looks at each socket once more in a scan.
 
-**Left.** The guard takes up to 200 ms to notice a pause. A sender with less than that of its timeout left still gives up.
+**Left.** The guard takes up to 200 ms to notice a pause. A sender with less than that of its timeout left still gives up, unless it is a member, which [clears its timeout as it closes](pause-loses-closed-senders-last-data.md).

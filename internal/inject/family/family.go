@@ -2,8 +2,9 @@
 //
 // A fork keeps the clock stub, but an exec loses it. So each place in a service
 // that calls execve is patched to knock at the host's Gate first, and the agent
-// traces the process through that one exec. Nothing stays attached, no other
-// system call is slowed, and without an agent the exec simply goes ahead.
+// traces the process through that one exec. Nothing stays attached, and without an
+// agent the exec simply goes ahead. The same hook sees each close, where it clears
+// a timeout that would drop a socket's last data in a pause.
 //
 // Every member maps the Gate at one fixed address. That is how forks are found,
 // even orphans, and how a process that has lost its stubs is noticed.

@@ -17,6 +17,7 @@ var (
 	Installs = hookAddress + offsetOf(linked.installs)
 	// Vet has the agent note the calls that such a filter forbids. With no answer, all count as forbidden.
 	// Before an exec it knocks, and leaves in RAX the call to make.
+	// Before a close or an exit_group it clears the TCP_USER_TIMEOUT of sockets with data unsent.
 	Vet = hookAddress + offsetOf(linked.vet)
 )
 

@@ -12,8 +12,10 @@
 #define SYS_mmap           9
 #define SYS_munmap         11
 #define SYS_rt_sigprocmask 14
+#define SYS_ioctl          16
 #define SYS_select         23
 #define SYS_getpid         39
+#define SYS_setsockopt     54
 #define SYS_getsockopt     55
 #define SYS_clone          56
 #define SYS_fork           57
@@ -30,6 +32,7 @@
 #define SYS_io_getevents   208
 #define SYS_semtimedop     220
 #define SYS_clock_gettime  228
+#define SYS_exit_group     231
 #define SYS_epoll_wait     232
 #define SYS_ppoll          271
 #define SYS_epoll_pwait    281
@@ -52,6 +55,10 @@
 #define FIXED_SHARED_ZEROS  0x31 // MAP_FIXED|MAP_SHARED|MAP_ANONYMOUS
 
 #define SECCOMP_SET_MODE_FILTER 1
+
+#define IPPROTO_TCP      6
+#define TCP_USER_TIMEOUT 18
+#define SIOCOUTQNSD      0x894B
 
 #define EINTR  4
 #define EBADF  9
@@ -248,6 +255,10 @@ strict:
 
 // vet is Vet.
 TEXT vet<>(SB), BARE, $0
+	CMPL  AX, $SYS_close
+	JEQ   close
+	CMPL  AX, $SYS_exit_group
+	JEQ   close
 	CMPL  AX, $SYS_execve
 	JEQ   move
 	CMPL  AX, $SYS_execveat
@@ -276,6 +287,9 @@ exec:
 
 move:
 	JMP moveOut<>(SB)
+
+close:
+	JMP closing<>(SB)
 
 // AWAIT_SIGNAL waits for one of a set in the ForkFrame, for a time that is there too.
 #define AWAIT_SIGNAL(set, time) \
@@ -966,6 +980,65 @@ done:
 	MOVQ RestFrame_R9(SP), R9
 	LEAQ finish<>+2(SB), CX // past its SYSCALL; the assembler would drop a jump's offset
 	JMP  CX
+
+// closing comes before a close or an exit_group. The kernel goes on sending a closed socket's data, and gives up after
+// its TCP_USER_TIMEOUT in real time. No agent can reach that socket in a pause, so this clears the timeout of each
+// socket that is about to be closed with data unsent. It destroys RCX, R11 and the flags.
+//	DI  the descriptor    BX  the call's number    R9  how many free descriptors in a row end the search
+//	0(SP) an option    4(SP) its length
+TEXT closing<>(SB), BARE, $0
+	PUSHQ AX; PUSHQ BX; PUSHQ DX; PUSHQ SI; PUSHQ DI
+	PUSHQ R8; PUSHQ R9; PUSHQ R10; PUSHQ $0
+	IF_FORBIDDEN(SYS_getsockopt, done)
+	IF_FORBIDDEN(SYS_setsockopt, done)
+	IF_FORBIDDEN(SYS_ioctl, done)
+	MOVL  AX, BX
+	MOVL  $const_longestGap, R9
+	CMPL  BX, $SYS_close
+	JEQ   look
+	XORL  DI, DI
+
+look:
+	MOVL  $IPPROTO_TCP, SI
+	MOVL  $TCP_USER_TIMEOUT, DX
+	MOVQ  SP, R10
+	LEAQ  4(SP), R8
+	MOVL  $4, (R8)
+	MOVL  $SYS_getsockopt, AX
+	SYSCALL
+	CMPQ  AX, $-EBADF
+	JEQ   next
+	MOVL  $const_longestGap, R9
+	TESTQ AX, AX
+	JNE   next
+	CMPL  (SP), $0
+	JEQ   next
+	MOVL  $SIOCOUTQNSD, SI
+	MOVQ  SP, DX
+	MOVL  $SYS_ioctl, AX
+	SYSCALL
+	TESTQ AX, AX
+	JNE   next
+	CMPL  (SP), $0
+	JEQ   next
+	MOVL  $0, (SP)
+	MOVL  $IPPROTO_TCP, SI
+	MOVL  $TCP_USER_TIMEOUT, DX
+	MOVL  $4, R8
+	MOVL  $SYS_setsockopt, AX
+	SYSCALL
+
+next:
+	CMPL BX, $SYS_close
+	JEQ  done
+	INCL DI
+	DECL R9
+	JNE  look
+
+done:
+	POPQ AX; POPQ R10; POPQ R9; POPQ R8
+	POPQ DI; POPQ SI; POPQ DX; POPQ BX; POPQ AX
+	RET
 
 TEXT end<>(SB), BARE, $0
 	INT $3

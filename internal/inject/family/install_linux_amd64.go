@@ -162,7 +162,9 @@ func detour(s site, from, addr uint64) []byte {
 		after := binary.LittleEndian.AppendUint64([]byte{0x48, 0xb9}, resume+uint64(len(syscallInstruction))) // MOVQ $after, CX
 		code = append(code, ifCall([]uint32{unix.SYS_EPOLL_WAIT}, slices.Concat(after, jumpTo(linked.epollWait)))...)
 		code = append(code, ifCall(timedCalls, slices.Concat(after, jumpTo(linked.timedWait)))...)
-		code = append(code, ifCall([]uint32{unix.SYS_SECCOMP, unix.SYS_PRCTL, unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_FORK, unix.SYS_CLONE}, call(linked.vet))...)
+		code = append(code, ifCall([]uint32{unix.SYS_SECCOMP, unix.SYS_PRCTL, unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_FORK, unix.SYS_CLONE, unix.SYS_CLOSE, unix.SYS_EXIT_GROUP}, call(linked.vet))...)
+	} else if s.number == unix.SYS_EXIT_GROUP {
+		code = slices.Concat(s.bytes(), call(linked.vet))
 	} else if s.isFork() { // parent and child both consent; only the child needs to
 		code, resume = slices.Concat(s.bytes(), call(linked.forking), syscallInstruction, call(linked.consent)), resume+uint64(len(syscallInstruction))
 	} else if s.direct {

@@ -27,7 +27,7 @@ const (
 var syscallInstruction = []byte{0x0f, 0x05}
 
 // anyCall stands for the number at one more site: the end of Go's Syscall6, through
-// which a Go program installs any seccomp filter, or makes an exec by its number.
+// which a Go program installs any seccomp filter, closes a descriptor, or makes an exec by its number.
 const anyCall = 0
 
 const (
@@ -40,6 +40,12 @@ const (
 	goVfork   = unix.SYS_VFORK
 	vforkCall = "\x48\x8b\x44\x24\x08\x41\x5c\x0f\x05" // MOVQ 8(SP), AX; POPQ R12; SYSCALL
 	vforkEnd  = "\x41\x54"                             // PUSHQ R12
+)
+
+// Go's runtime.exit has one more site.
+const (
+	exitStart = "\x8b\x7c\x24\x08"                 // MOVL 8(SP), DI
+	exitEnd   = "\xb8\xe7\x00\x00\x00\x0f\x05\xc3" // MOVL $SYS_exit_group, AX; SYSCALL; RET
 )
 
 func (s site) bytes() []byte {
@@ -66,6 +72,9 @@ func findSites(code []byte, isGo bool) []site {
 			sites = append(sites, site{offset: uint64(at + len(syscall6Start)), number: anyCall})
 			if at := bytes.Index(code, []byte(vforkCall+vforkEnd)); at >= 0 {
 				sites = append(sites, site{offset: uint64(at), number: goVfork})
+			}
+			if at := bytes.Index(code, []byte(exitStart+exitEnd)); at >= 0 {
+				sites = append(sites, site{offset: uint64(at + len(exitStart)), number: unix.SYS_EXIT_GROUP})
 			}
 		}
 	}

@@ -48,7 +48,7 @@ func FuzzFindSites(f *testing.F) {
 }
 
 func TestPartsFit(t *testing.T) {
-	if unsafe.Sizeof(shared{}) > pageSize || len(hookCode()) > pageSize || len(detour(site{number: 56}, 0, 0)) > maxDetour {
+	if unsafe.Sizeof(shared{}) > pageSize || len(hookCode()) > pageSize || max(len(detour(site{number: 56}, 0, 0)), len(detour(site{number: anyCall}, 0, 0))) > maxDetour {
 		t.Fatal("the gate, the hook or a detour has outgrown its room")
 	}
 }

@@ -233,6 +233,7 @@ TEXT setTicks<>(SB), BARE, $0
 
 // closeTimer is close. The keeper can no longer fire that timerfd, and a copy of it may live on, so the kernel gets it.
 TEXT closeTimer<>(SB), BARE, $0
+	CALL  vetClose<>(SB)
 	MOVQ  data<>+hookData_Timers(SB), R14
 	KEY(GIVEN(0))
 	LEAQ  timerTable_timers(R14), SI
@@ -260,6 +261,12 @@ pass:
 // leaveTimers is exit_group, which closes every timerfd. A daemon's child goes on with them.
 TEXT leaveTimers<>(SB), BARE, $0
 	MOVQ data<>+hookData_Timers(SB), R14
+	SYS(SYS_getpid)
+	CMPQ AX, timerTable_starter(R14)
+	JNE  timers // a fork's sockets may be its parent's, which stay open
+	CALL vetClose<>(SB)
+
+timers:
 	CMPL timerTable_threads(R14), $0
 	JEQ  pass
 	CALL enter<>(SB)

@@ -190,6 +190,7 @@ type timerTable struct {
 	lock    uint32
 	changes uint32 // the keeper's futex
 	owner   uint64 // a pid; the child of a vfork sees another's table
+	starter uint64 // the pid that began the program, which is not a fork's
 	keeper  uint64 // the stack of the thread that fires timers, if there is one
 	used    uint64 // bytes of timers
 	threads uint32 // keepers that have yet to exit

@@ -43,6 +43,15 @@ call:
 pass:
 	PASS
 
+// vetClose shows the family's hook a call that closes descriptors.
+TEXT vetClose<>(SB), BARE, $0
+	CMPQ data<>+hookData_Vet(SB), $0
+	JEQ  done
+	CALL_FAMILY(hookData_Vet)
+
+done:
+	RET
+
 // watchExecs has every exec come to the hook from now on. Until then only those by syscall() do.
 TEXT watchExecs<>(SB), BARE, $0
 	CMPQ data<>+hookData_Vet(SB), $0

@@ -200,6 +200,9 @@ pass:
 
 // inherit takes over an alarm from before the exec: see exchange.
 TEXT inherit<>(SB), BARE, $0
+	MOVQ  data<>+hookData_Timers(SB), R14
+	SYS(SYS_getpid)
+	MOVQ  AX, timerTable_starter(R14)
 	CALL  inheritCounter<>(SB)
 	FORBIDDEN(SYS_setitimer)
 	JCS   pass

@@ -33,8 +33,8 @@ var uses = map[uintptr][][6]uint64{
 	unix.SYS_FCNTL: {{anyFD, unix.F_GETFD}},
 	// WAKE and WAIT, shared and private, and WAIT_BITSET.
 	unix.SYS_FUTEX:      {{pointer, 0}, {pointer, 1}, {pointer, 9}, {pointer, 128}, {pointer, 129}},
-	unix.SYS_GETSOCKOPT: {{anyFD, unix.SOL_SOCKET, unix.SO_TYPE, pointer, pointer}},
-	unix.SYS_IOCTL:      {{anyFD, 0x40085400, pointer}}, // TFD_IOC_SET_TICKS
+	unix.SYS_GETSOCKOPT: {{anyFD, unix.SOL_SOCKET, unix.SO_TYPE, pointer, pointer}, {anyFD, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, pointer, pointer}},
+	unix.SYS_IOCTL:      {{anyFD, 0x40085400, pointer}, {anyFD, unix.SIOCOUTQNSD, pointer}}, // the first is TFD_IOC_SET_TICKS
 	unix.SYS_MADVISE:    {{pointer, page, unix.MADV_WIPEONFORK}, {pointer, page, unix.MADV_KEEPONFORK}},
 	unix.SYS_MPROTECT:   {{pointer, page, readWrite | unix.PROT_EXEC}, {pointer, page, unix.PROT_READ | unix.PROT_EXEC}},
 	unix.SYS_MMAP: {
@@ -45,6 +45,7 @@ var uses = map[uintptr][][6]uint64{
 	unix.SYS_OPENAT:       {{^uint64(99), pointer, unix.O_RDWR | unix.O_CLOEXEC}}, // AT_FDCWD
 	unix.SYS_PRCTL:        {{unix.PR_SET_PTRACER, unix.PR_SET_PTRACER_ANY}, {unix.PR_GET_TSC, pointer}},
 	unix.SYS_RT_SIGACTION: {{uint64(unix.SIGTRAP), pointer, pointer, 8}},
+	unix.SYS_SETSOCKOPT:   {{anyFD, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, pointer, 4}},
 	unix.SYS_SOCKETPAIR:   {{unix.AF_UNIX, unix.SOCK_DGRAM | unix.SOCK_CLOEXEC, 0, pointer}},
 	unix.SYS_WRITE:        {{2, pointer, 1}},
 }

@@ -9,5 +9,6 @@
 //
 // A Guard borrows the services' sockets, relaxes those limits, and puts them
 // back when fleet time has had its turn. It only watches the clock, so a stop
-// never waits for it.
+// never waits for it. A closed socket cannot be borrowed, so the hook of package
+// family clears its TCP_USER_TIMEOUT first, and the Guard makes room at its peer.
 package tcptimer

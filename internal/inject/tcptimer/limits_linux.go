@@ -42,7 +42,8 @@ func (l limit) isRelaxed(value, original int) bool {
 const (
 	mostBacklog = math.MaxInt32 // the kernel lowers it to somaxconn
 	mostSYNs    = 127           // the kernel's maximum: four hours of retries
-	// mostUnsent is twice the usual limit of a send buffer.
+	// mostUnsent is twice the usual limit of a send buffer. The kernel grows a buffer to
+	// at most half of tcp_rmem's maximum. A pause ends if a closed sender has more left than fits.
 	mostUnsent = 8 << 20
 	// connectTime is how long the usual number of retries takes.
 	connectTime = 127 * time.Second
