@@ -30,6 +30,9 @@ func TestTheKernelsTableGivesWhatBorrowingDoes(t *testing.T) {
 	}
 	own := map[int]string{os.Getpid(): "test"}
 	want, got := must.Get(Sockets(own)), must.Get(Sockets(own, os.Getpid()))
+	for i := range want {
+		want[i].Traffic = nil // which the table does not have
+	}
 	if len(got) != len(want) || slices.ContainsFunc(want, func(s hostapi.Socket) bool { return !slices.Contains(got, s) }) {
 		t.Errorf("got %v, want %v", got, want)
 	}

@@ -64,13 +64,13 @@ func (n fleetNet) serves(network string, address netip.AddrPort) bool {
 }
 
 // Outside picks, from all the fleet's sockets, the connections whose other end is
-// not among them. A peer whose source address is translated counts as outside.
+// not among them. Both ends of one whose two addresses are translated are picked too: see Lasting.
 func Outside(sockets []hostapi.Socket) []Crossing {
 	n := mapNet(sockets)
 	var crossings []Crossing
 	for _, s := range sockets {
 		if s.Group != "" && s.Remote.IsValid() && !n.connections[[2]netip.AddrPort{s.Remote, s.Local}] && !n.serves(s.Network, s.Remote) {
-			crossings = append(crossings, Crossing{s, n.serves(s.Network, s.Local)})
+			crossings = append(crossings, Crossing{Socket: s, Inbound: n.serves(s.Network, s.Local)})
 		}
 	}
 	return withoutForwarded(crossings)
@@ -100,6 +100,45 @@ func withoutForwarded(crossings []Crossing) []Crossing {
 type Crossing struct {
 	hostapi.Socket
 	Inbound bool
+	// Unknown says that another crossing may be its other end.
+	Unknown bool
+}
+
+// Lasting returns the crossings that two looks at the fleet have both found, the second having begun after the first had ended.
+//
+// If both of a connection's addresses are translated, as when a pod reaches itself through a Service, neither end names the other.
+// So a crossing is Unknown unless its counts of bytes tell it from every crossing in the other direction.
+func Lasting(first, second []Crossing) (lasting []Crossing) {
+	identity := func(c Crossing) Crossing {
+		c.Traffic = nil
+		return c
+	}
+	before := map[Crossing]*hostapi.Traffic{}
+	for _, c := range first {
+		before[identity(c)] = c.Traffic
+	}
+	histories := map[bool][]history{} // by Inbound
+	for _, c := range second {
+		if earlier, found := before[identity(c)]; found {
+			lasting, histories[c.Inbound] = append(lasting, c), append(histories[c.Inbound], history{earlier, c.Traffic})
+		}
+	}
+	for i, c := range lasting {
+		own := history{before[identity(c)], c.Traffic}
+		lasting[i].Unknown = slices.ContainsFunc(histories[!c.Inbound], func(other history) bool { return own.mayFeed(other) && other.mayFeed(own) })
+	}
+	return lasting
+}
+
+// A history is a socket's traffic at two looks.
+type history struct{ before, after *hostapi.Traffic }
+
+// mayFeed reports whether a receiver may have had its bytes from this sender. A client counts its SYN as acknowledged.
+func (sender history) mayFeed(receiver history) bool {
+	if slices.Contains([]*hostapi.Traffic{sender.before, sender.after, receiver.before, receiver.after}, nil) {
+		return true
+	}
+	return receiver.before.Received <= sender.after.Sent && sender.before.Acked <= receiver.after.Received+1
 }
 
 // Peers describes crossings, with one finding for each outside peer.
@@ -107,13 +146,13 @@ func Peers(crossings []Crossing) []api.Finding {
 	if len(crossings) == 0 {
 		return []api.Finding{Findingf(api.Fine, CheckPeers, "no open TCP connection leaves the fleet")}
 	}
-	groups := map[string][]string{}
+	groups, isOutside := map[string][]string{}, map[string]bool{}
 	for _, c := range crossings {
 		peer := "the server at " + c.Remote.String()
 		if c.Inbound {
 			peer = "a client at " + c.Remote.Addr().String()
 		}
-		groups[peer] = append(groups[peer], c.Group)
+		groups[peer], isOutside[peer] = append(groups[peer], c.Group), isOutside[peer] || !c.Unknown
 	}
 	var findings []api.Finding
 	for _, peer := range slices.Sorted(maps.Keys(groups)) {
@@ -121,8 +160,11 @@ func Peers(crossings []Crossing) []api.Finding {
 		if extra := len(names) - maxGroupsNamed; extra > 0 {
 			names = append(names[:maxGroupsNamed], fmt.Sprintf("%d more groups", extra))
 		}
-		findings = append(findings, Findingf(api.Warning, CheckPeers,
-			"%s is outside the fleet and will notice a pause (connected to %s); start it with `lull run`, or raise its timeouts", peer, strings.Join(names, ", ")))
+		format := "%s is outside the fleet and will notice a pause (connected to %s); start it with `lull run`, or raise its timeouts"
+		if !isOutside[peer] {
+			format = "it is unknown whether %s is in the fleet (connected to %s): it may be a member behind translated addresses; if not, a pause will show there"
+		}
+		findings = append(findings, Findingf(api.Warning, CheckPeers, format, peer, strings.Join(names, ", ")))
 	}
 	return findings
 }

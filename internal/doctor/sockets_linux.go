@@ -37,7 +37,9 @@ func Sockets(groups map[int]string, notGo ...int) (_ []hostapi.Socket, failure e
 			failure = cmp.Or(failure, proc.EachSocket(id, func(s proc.Socket) {
 				local, remote := s.Local(), s.Remote()
 				if s.State == unix.BPF_TCP_LISTEN || s.State == unix.BPF_TCP_ESTABLISHED && remote.IsValid() {
-					sockets[s.Inode] = hostapi.Socket{Group: group, Network: network, Local: local, Remote: remote}
+					sockets[s.Inode] = hostapi.Socket{Group: group, Network: network, Local: local, Remote: remote, Traffic: &hostapi.Traffic{
+						Sent: s.Bytes_sent, Acked: s.Bytes_acked, Received: s.Bytes_received,
+					}}
 				}
 			}))
 			continue

@@ -21,5 +21,13 @@ type Socket struct {
 	Group   string         `json:"group"`   // empty for the agent's own
 	Network string         `json:"network"` // names the machine and the network namespace
 	Local   netip.AddrPort `json:"local"`
-	Remote  netip.AddrPort `json:"remote,omitzero"` // not valid for a listener
+	Remote  netip.AddrPort `json:"remote,omitzero"`   // not valid for a listener
+	Traffic *Traffic       `json:"traffic,omitempty"` // nil if it is not known
+}
+
+// Traffic counts a connection's bytes so far.
+type Traffic struct {
+	Sent     uint64 `json:"sent"` // with those sent again
+	Acked    uint64 `json:"acked"`
+	Received uint64 `json:"received"`
 }

@@ -10,4 +10,9 @@ Found on a Kubernetes cluster.
 
 **Test.** `TestAPeerBehindAServiceIsInside` and `TestAHostWithNoTemporaryFolderPasses` in internal/doctor.
 
-**Left.** A connection whose source address is translated too, as when a pod reaches itself through a Service, still shows as outside.
+**A second case.** A connection whose source address is translated too, as when a pod reaches itself through a Service, still showed as outside. Neither end names the other, and the translation is in a network that the pod cannot see.
+
+To call every unexplained peer unknown would have hidden nearly all real outsiders. But `doctor` already looks twice, and the kernel counts each socket's bytes. Two sockets cannot be one connection if one had received more at the first look than the other had sent at the second.
+A peer is now outside only if that rules out every unexplained connection in the other direction. Otherwise `doctor` says that it is unknown. The sockets of programs that are not in Go have no counts, so they rule out nothing.
+
+This added about 60 lines. Its test is `TestAPeerWithBothAddressesTranslatedIsUnknown`.

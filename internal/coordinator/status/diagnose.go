@@ -77,10 +77,7 @@ func (c *Service) examineHosts(ctx context.Context, request api.DiagnoseRequest)
 // findPeers looks a second time at connections that seem to leave the fleet. The
 // hosts are not read at one instant, so a brief connection may show only one end.
 func (c *Service) findPeers(ctx context.Context, sockets []hostapi.Socket) []api.Finding {
-	suspects := map[doctor.Crossing]bool{}
-	for _, crossing := range doctor.Outside(sockets) {
-		suspects[crossing] = true
-	}
+	suspects := doctor.Outside(sockets)
 	if len(suspects) == 0 {
 		return doctor.Peers(nil)
 	}
@@ -88,7 +85,7 @@ func (c *Service) findPeers(ctx context.Context, sockets []hostapi.Socket) []api
 	if !complete {
 		return nil
 	}
-	return doctor.Peers(slices.DeleteFunc(doctor.Outside(again), func(crossing doctor.Crossing) bool { return !suspects[crossing] }))
+	return doctor.Peers(doctor.Lasting(suspects, doctor.Outside(again)))
 }
 
 func (c *Service) checkPaths(ctx context.Context) []api.Finding {
