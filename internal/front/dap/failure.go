@@ -24,6 +24,9 @@ var failures = map[string]struct{ kind, expr string }{
 	token.ErrorFunction:  {"error", "summary"},
 	"runtime.throw":      {"fatal error", "s"},
 	"runtime.fatal":      {"fatal error", "s"},
+
+	"runtime.fatalsignal":    {"fatal error", "runtime.sigtable[sig].name"},
+	"runtime.raisebadsignal": {"fatal error", "runtime.sigtable[sig].name"},
 }
 
 func (a *adapter) failureAt(ctx context.Context, hit *api.Hit) *failure {

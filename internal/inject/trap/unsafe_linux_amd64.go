@@ -32,7 +32,7 @@ var ordinaryRuntime = append([]string{
 
 // fatalRuntime lists those that a signal handler may call too. Once one has a trap,
 // the stub opens SIGTRAP for the handler.
-var fatalRuntime = []string{"runtime.throw", "runtime.fatal", "runtime.fatalthrow"}
+var fatalRuntime = []string{"runtime.throw", "runtime.fatal", "runtime.fatalthrow", "runtime.fatalsignal", "runtime.raisebadsignal"}
 
 // unsafeToTrap says why a function may have no trap, or returns "". A function can
 // have several names, and any of them counts.

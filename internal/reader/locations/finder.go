@@ -50,7 +50,7 @@ var failures = map[string][]string{
 	"panic":         {"runtime.fatalpanic"},
 	"handler-panic": {token.PanicFunction},
 	"error":         {token.ErrorFunction},
-	"fatal":         {"runtime.throw", "runtime.fatal"},
+	"fatal":         {"runtime.throw", "runtime.fatal"}, // and fatalSignals
 }
 
 var errLocationForm = errors.New("a location is file.go:LINE, a function such as pkg.Type.Method, error, panic, handler-panic, or fatal")
@@ -67,6 +67,9 @@ func (f Finder) Find(pinned string) (Placement, error) {
 		}
 		if names[0] == token.ErrorFunction && f.Table.Func(names[0]) == nil {
 			return Placement{}, &source.NotFoundError{Message: "error needs a program that this version's `lull build` has built, with a server of net/http, gRPC or fasthttp"}
+		}
+		if location == "fatal" {
+			return f.placeFatal(names)
 		}
 		return f.placeFunction(names)
 	}

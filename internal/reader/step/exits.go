@@ -41,7 +41,7 @@ func (p *Process) deadEnd(g *Goroutine) string {
 	switch {
 	case depthOf(g.Frames, "runtime.fatalpanic") >= 0:
 		return unrecovered
-	case depthOf(g.Frames, "runtime.throw", "runtime.fatal", "runtime.fatalthrow") >= 0:
+	case depthOf(g.Frames, "runtime.throw", "runtime.fatal", "runtime.fatalthrow", "runtime.fatalsignal", "runtime.raisebadsignal") >= 0:
 		return "the process is dying of a fatal error"
 	case depthOf(g.Frames, "runtime.goexit", "runtime.goexit1") == 0:
 		return goroutineEnds
