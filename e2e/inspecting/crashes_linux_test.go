@@ -39,6 +39,12 @@ func TestACrashInCIsOneStop(t *testing.T) {
 			stops++
 			equal(t, c.way+"'s signal", d.Print("sig"), fmt.Sprint(int(c.signal)))
 			frames := d.frames()
+			if slices.ContainsFunc(frames, func(f api.Frame) bool { return f.Gap == "" && f.Place.Goroutine != frames[0].Place.Goroutine }) {
+				t.Errorf("%+v: the stack has a second goroutine: %+v", c, frames)
+			}
+			if strings.HasSuffix(c.way, "fault") && !slices.ContainsFunc(frames, func(f api.Frame) bool { return f.Function == "C.fault" }) {
+				t.Errorf("%+v: the stack lacks the C that crashed: %+v", c, frames)
+			}
 			if !strings.HasPrefix(c.way, "thread") && !slices.ContainsFunc(frames, func(f api.Frame) bool { return f.Function == "main.main" }) {
 				t.Errorf("%+v: the stack lacks the Go that called C: %+v", c, frames)
 			}

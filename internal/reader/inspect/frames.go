@@ -101,11 +101,11 @@ func (st *still) listFrames(detail api.Detail) []api.Frame {
 	frames := make([]api.Frame, 0, len(st.frames))
 	for depth, f := range st.frames {
 		if f.Missing && depth < len(st.frames)-1 && depth < MaxFrames {
-			frames = append(frames, api.Frame{Function: "(some frames are not shown)", Library: true})
+			frames = append(frames, api.Frame{Function: "(some frames are not shown)", Library: true, Place: st.place(depth)})
 			continue
 		}
 		if f.Missing || depth == MaxFrames {
-			return append(frames, api.Frame{Function: "(outer frames are not shown)", Library: true})
+			return append(frames, api.Frame{Function: "(outer frames are not shown)", Library: true, Place: st.place(depth)})
 		}
 		if depth < st.top || depth > st.top && isPlumbing(f) {
 			continue

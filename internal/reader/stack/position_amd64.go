@@ -166,15 +166,17 @@ func (r *Reader) interruptedBy(handler uint64, stack Span) (trap.Registers, erro
 	return regs, err
 }
 
+// maxSignalFrame bounds what the kernel pushes for a signal.
+const maxSignalFrame = 32 << 10
+
 // Interrupted reads the registers that the kernel put near the top of a signal stack, as
 // the process has them. Their ucontext is known by its description of that same stack.
 func (r *Reader) Interrupted(stack Span) (regs trap.Registers, err error) {
 	// Words of a ucontext, and the order of its general registers by DWARF number.
 	const stackStart, stackSize, general, pc, floats = 2, 4, 5, 21, 28
 	order := [...]int{13, 12, 14, 11, 9, 8, 10, 15, 0, 1, 2, 3, 4, 5, 6, 7}
-	const maxFrame = 32 << 10
 
-	top := make([]byte, min(stack.Size(), maxFrame))
+	top := make([]byte, min(stack.Size(), maxSignalFrame))
 	if _, err := r.Memory.ReadAt(top, int64(stack.End)-int64(len(top))); err != nil {
 		return regs, err
 	}

@@ -190,9 +190,11 @@ func (u *unwinder) onThread(c cursor) (_ cursor, err error) {
 		}
 		name := u.describe(c, cfa)
 		switch name {
-		case "runtime.systemstack", "runtime.morestack", "runtime.mcall", "runtime.asmcgocall",
-			"runtime.sigtramp", "runtime.cgoSigtramp", "runtime.sigreturn__sigaction":
+		case "runtime.systemstack", "runtime.morestack", "runtime.mcall", "runtime.asmcgocall", "runtime.cgoSigtramp", "runtime.sigreturn__sigaction":
 			return cursor{}, nil
+		case "runtime.sigtramp":
+			c = u.belowHandler(cfa)
+			continue
 		case "time.now", "runtime.nanotime1", "runtime.walltime", "runtime.vgetrandom1":
 			// These move the stack pointer for the vDSO, having noted their caller. A signal handler's note hides an earlier one.
 			sp, _ := u.Memory.Word(u.thread + u.Layout.M.VDSOSP)
@@ -219,6 +221,24 @@ func (u *unwinder) onThread(c cursor) (_ cursor, err error) {
 		c.bp = bp
 	}
 	return c, nil
+}
+
+// belowHandler returns where a signal came to a thread that has no signal stack, as one that C has started may not. The kernel has
+// then put a ucontext just above the handler's frame, on the same stack. The cursor is zero in any other case.
+func (u *unwinder) belowHandler(cfa uint64) cursor {
+	const link, bp, sp, pc = 1, 15, 20, 21 // words of a ucontext
+	var words [pc + 1]uint64
+	for i := range words {
+		var err error
+		if words[i], err = u.Memory.Word(cfa + uint64(i)*wordSize); err != nil {
+			return cursor{}
+		}
+	}
+	if u.SignalStack(u.thread).Contains(cfa) || words[link] != 0 || words[sp] <= cfa || words[sp]-cfa > maxSignalFrame {
+		return cursor{}
+	}
+	at := u.Memory.ToSymbols(words[pc])
+	return cursor{pc: at, at: at, sp: words[sp], bp: words[bp]}
 }
 
 // frameOfC returns a frame's CFA, or zero, and where it has saved its caller's frame pointer, if it has.
