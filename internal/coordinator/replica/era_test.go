@@ -184,3 +184,16 @@ func TestACallThatNamesNoEraOrMemberIsRefused(t *testing.T) {
 		t.Error("the call was taken")
 	}
 }
+
+// Those are the names under which the sixth release asks for votes, and answers.
+func TestNoVoteCrossesReleases(t *testing.T) {
+	g := newGroup(t, 2, 0)
+	client := rpc.NewClient(g.nodes[0].address, g.identity.Fingerprint, "").InSession(`{"to": "` + g.nodes[0].address + `"}`)
+	defer client.Close()
+	request := &raft.RequestVoteRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}, LastLogTerm: 100}
+	for name, isAnswered := range map[string]bool{"members/vote": false, "members/pre-vote": false, "members/vote-5": true} {
+		if _, err := rpc.NewMethod[*raft.RequestVoteRequest, raft.RequestVoteResponse](name).Call(t.Context(), client, request); (err == nil) != isAnswered {
+			t.Errorf("%s gave %v", name, err)
+		}
+	}
+}
