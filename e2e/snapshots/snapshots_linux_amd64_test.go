@@ -122,7 +122,12 @@ func TestAKeptStopAnswersAsTheLiveOneDid(t *testing.T) {
 	equal(t, "its note", kept.Kept.Note, "")
 	has(t, answer(), "124c7")
 	compare(t, "after the stop", askAll(c, hit, questions), live)
-	u.Refused("nothing in it can be set", "set", "total = 1", "--hit", hit)
+	whatIf := rig.Ask[api.CopyStep](u, "set", "total = 1", "--hit", hit).Hit.ID
+	equal(t, "the total in a what-if", u.Print("total", "--hit", whatIf), "1")
+	equal(t, "the total in the snapshot", u.Print("total", "--hit", hit), "100")
+	if _, err := api.Set.Call(ctx, c, api.SetRequest{Scope: api.Scope{Hit: hit}, Target: "total", Value: "1"}); err == nil || !strings.Contains(err.Error(), "nothing in it can be set") {
+		t.Errorf("a live assignment in the snapshot gives %v", err)
+	}
 	a.killAll()
 	compare(t, "after the processes and the coordinator", askAll(u.API(), hit, questions), live)
 	u.Refused("only its request's processes: front, ledger, router", "print", "main.role", "--hit", hit, "--process", "other")

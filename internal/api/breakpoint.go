@@ -236,6 +236,9 @@ type Hit struct {
 	LetGo bool `json:"let_go,omitempty"`
 	// Warning says why the hit may not have met its condition after all, or that its trace id is unknown.
 	Warning string `json:"warning,omitempty"`
+	// Basis is set at a private step. Edge says where certainty ended, if it is Predicted.
+	Basis Basis  `json:"basis,omitempty"`
+	Edge  string `json:"edge,omitempty"`
 	// Returned has the results of the function that a step has just left.
 	Returned []Variable `json:"returned,omitempty"`
 }

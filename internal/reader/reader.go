@@ -27,6 +27,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/reader/private"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/snapshot"
 )
@@ -51,6 +52,7 @@ type reader struct {
 	keptIn  string // where the coordinator's snapshots are, if it has this home
 	blocks  snapshot.Cache
 	legs    sync.Map // of *inspect.Leg, by name
+	copies  private.Stepper
 	lists   memo.Batch[listKey, api.GoroutineList]
 }
 

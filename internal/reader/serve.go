@@ -33,6 +33,7 @@ func (r *reader) routes() http.Handler {
 	readerapi.InFlight.Handle(mux, limit, r.guard, r.inFlight)
 	readerapi.Workers.Handle(mux, limit, r.guard, r.workers)
 	readerapi.PlanLeg.Handle(mux, limit, r.guard, r.planLeg)
+	readerapi.StepCopy.Handle(mux, limit, r.guard, r.stepCopy)
 	readerapi.Roots.Handle(mux, limit, r.guard, r.roots)
 	readerapi.ListSources.Handle(mux, limit, r.guard, r.listSources)
 	readerapi.ImageSegment.Handle(mux, limit, r.guard, inImage(r, (*inspect.Process).AtCopy))
@@ -47,6 +48,9 @@ func (r *reader) routes() http.Handler {
 
 // reading runs read on a frozen process. The agent sends ahead what look names.
 func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, look hostapi.LookRequest, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
+	if subject.Position != nil {
+		return readingPrivate(ctx, r, subject, read)
+	}
 	if subject.Kept != nil {
 		return readingKept(ctx, r, subject, read)
 	}
@@ -178,7 +182,7 @@ type listKey struct {
 
 // goroutines lets users who ask at once share a list, since one of a large process takes much memory.
 func (r *reader) goroutines(ctx context.Context, about readerapi.About[api.None]) (api.GoroutineList, error) {
-	kept, err := json.Marshal(about.Subject.Kept)
+	kept, err := json.Marshal([]any{about.Subject.Kept, about.Subject.Position})
 	if err != nil {
 		return api.GoroutineList{}, err
 	}

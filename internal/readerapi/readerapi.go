@@ -83,6 +83,8 @@ type Subject struct {
 	api.Process
 	Agent Contact `json:"agent"`
 	Kept  *Kept   `json:"kept,omitempty"` // set if it is to be read from a snapshot
+	// Position is set, beside Kept, if it is to be read as a private step has left it.
+	Position *Position `json:"position,omitempty"`
 }
 
 // About is a request about one process.

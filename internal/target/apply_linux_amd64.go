@@ -2,12 +2,9 @@ package target
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-
-	"lull.example/lull/internal/inject/trap"
 )
 
 // Apply makes a change, or none of it. The process must stay frozen meanwhile, and
@@ -33,17 +30,15 @@ func (p *Local) Apply(c Change) error {
 		return err
 	}
 	if len(c.Registers) > 0 {
-		for _, w := range c.Registers {
-			if !setRegister(&thread.Registers, w.Number, w.Offset, w.linked(base)) {
-				return errBadChange
-			}
+		if err := c.SetRegisters(&thread.Registers, base); err != nil {
+			return err
 		}
 		if err := p.Traps.SetRegisters(c.Hit, thread.Registers); err != nil {
 			return err
 		}
 	}
 	for _, w := range c.Writes {
-		if _, err := p.WriteAt(w.linked(base), int64(w.Addr)); err != nil {
+		if _, err := p.WriteAt(w.Linked(base), int64(w.Addr)); err != nil {
 			return exitError(err)
 		}
 	}
@@ -77,25 +72,10 @@ func (p *Local) keep(kept Bytes) (uint64, error) {
 	}
 	base, err := p.Traps.Keep(string(kept.Data))
 	if err == nil && len(kept.Links) > 0 {
-		_, err = p.WriteAt(kept.linked(base), int64(base))
+		_, err = p.WriteAt(kept.Linked(base), int64(base))
 	}
 	if err != nil {
 		return 0, fmt.Errorf("keeping the new value in the process: %w", err)
 	}
 	return base, nil
-}
-
-func setRegister(regs *trap.Registers, number, offset uint64, data []byte) bool {
-	const firstFloat, floats, floatsAt, floatSize = 17, 16, 160, 16
-	switch end := offset + uint64(len(data)); {
-	case number < uint64(len(regs.General)) && offset < wordSize && end <= wordSize:
-		word := binary.LittleEndian.AppendUint64(nil, regs.General[number])
-		copy(word[offset:], data)
-		regs.General[number] = binary.LittleEndian.Uint64(word)
-	case number-firstFloat < floats && offset < floatSize && end <= floatSize:
-		copy(regs.Float[floatsAt+(number-firstFloat)*floatSize+offset:], data)
-	default:
-		return false
-	}
-	return true
 }

@@ -57,12 +57,38 @@ func (b Bytes) isValid() bool {
 	return !slices.ContainsFunc(b.Links, func(link uint64) bool { return link > uint64(len(b.Data)) || uint64(len(b.Data))-link < wordSize })
 }
 
-func (b Bytes) linked(base uint64) []byte {
+// Linked returns the bytes as they are once the new data is at an address.
+func (b Bytes) Linked(base uint64) []byte {
 	data := slices.Clone(b.Data)
 	for _, link := range b.Links {
 		binary.LittleEndian.PutUint64(data[link:], base+binary.LittleEndian.Uint64(data[link:]))
 	}
 	return data
+}
+
+// SetRegisters makes the writes to registers, once the new data is at an address.
+func (c Change) SetRegisters(regs *trap.Registers, base uint64) error {
+	for _, w := range c.Registers {
+		if !setRegister(regs, w.Number, w.Offset, w.Linked(base)) {
+			return errBadChange
+		}
+	}
+	return nil
+}
+
+func setRegister(regs *trap.Registers, number, offset uint64, data []byte) bool {
+	const firstFloat, floats, floatsAt, floatSize = 17, 16, 160, 16
+	switch end := offset + uint64(len(data)); {
+	case number < uint64(len(regs.General)) && offset < wordSize && end <= wordSize:
+		word := binary.LittleEndian.AppendUint64(nil, regs.General[number])
+		copy(word[offset:], data)
+		regs.General[number] = binary.LittleEndian.Uint64(word)
+	case number-firstFloat < floats && offset < floatSize && end <= floatSize:
+		copy(regs.Float[floatsAt+(number-firstFloat)*floatSize+offset:], data)
+	default:
+		return false
+	}
+	return true
 }
 
 // ErrNotPaused is why a running process cannot be changed.

@@ -22,7 +22,6 @@ import (
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/stitch"
-	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
@@ -44,6 +43,9 @@ type Scene struct {
 	Kept   *snapshots.Kept // nil for the paused fleet
 	Moment *snapshot.Moment
 	early  *backlog.Readable // if the snapshot is not stored yet
+	// path leads from the moment origin to this one, if private steps have come here. Finding it takes the user's turn.
+	path, user string
+	origin     *snapshot.Moment
 	// standstill is the floor's, from before anything in the paused fleet was looked up.
 	standstill uint64
 	// knownCallers, if it is not nil, has the api.Segment of those that need no reading, by link, and gets the others.
@@ -99,6 +101,9 @@ func ErrPrivate(kept *snapshots.Kept) error {
 
 // sceneOf returns the snapshot of a hit that has one and has gone on. For any other it is the paused fleet.
 func (c *Service) sceneOf(ctx context.Context, hit string) (Scene, error) {
+	if _, path := api.CutPath(hit); path != "" {
+		return c.privateScene(ctx, hit)
+	}
 	live := c.liveScene()
 	if hit == "" || c.parked(hit) != nil {
 		return live, nil
@@ -267,7 +272,8 @@ func ReadIn[Request, Reply any](ctx context.Context, s Scene, method rpc.Method[
 		if twin := s.Reach.TwinOf(incarnation, member.Process.Build); twin != nil {
 			subject.Agent, at.Twin = twin.Agent, twin.Incarnation
 		}
-		return readers.Call(ctx, s.Readers, target.BuildID(subject.Build), method, readerapi.About[Request]{Subject: subject, Request: request})
+		build := s.atPosition(&subject)
+		return readers.Call(ctx, s.Readers, build, method, readerapi.About[Request]{Subject: subject, Request: request})
 	}
 	if s.early == nil {
 		return read(readerapi.Kept{File: s.Kept.Name, Dump: member.Dump, Sources: s.Kept.Sources})

@@ -51,7 +51,8 @@ type Service struct {
 
 	Fresh       Fresh
 	keptFrames  memo.Cache[[]api.Frame]
-	lastListing atomic.Pointer[time.Time] // see listWaiters
+	positions   memo.Cache[readerapi.CopyStep] // see privateScene
+	lastListing atomic.Pointer[time.Time]      // see listWaiters
 	credit      readers.Credit
 	roots       memo.Cache[image.Roots] // by build
 }

@@ -26,7 +26,7 @@ func controlCommands() []*cobra.Command {
 		stepCommand(api.StepOver, "Run the current hit's request to its next line"),
 		stepIntoCommand(),
 		stepCommand(api.StepOut, "Step out to the caller, in this service or a remote one"),
-		untilCommand(),
+		untilCommand(), backCommand(),
 	}
 }
 
@@ -168,25 +168,69 @@ func stepIntoCommand() *cobra.Command {
 
 func untilCommand() *cobra.Command {
 	var request api.StepRequest
-	cmd := &cobra.Command{Use: "until GROUP LOCATION", Short: "Run the current hit's request to a place in any member of a group", Args: takes(2, 2), ValidArgsFunction: completeGroup}
+	var changes api.CopyStepRequest
+	cmd := &cobra.Command{
+		Use: "until GROUP LOCATION | --changes EXPR [--back]", Short: "Run the request to a place in any member of a group, or to the writer of a variable",
+		Args: takes(0, 2), ValidArgsFunction: completeGroup,
+	}
+	cmd.Flags().StringVar(&changes.Expr, "changes", "", "with --hit, go to the next statement that writes this `expression`")
+	cmd.Flags().BoolVar(&changes.Back, "back", false, "with --changes, go to the last statement that wrote it")
+	frameFlag(cmd, &changes.Scope)
 	return stepping(cmd, &request, func(in *invocation) error {
+		if changes.Expr != "" && len(in.args) == 0 {
+			request.Kind = api.StepChanges
+			return nil
+		}
+		if changes.Expr != "" || changes.Back || !changes.Opening || len(in.args) != 2 {
+			return usageError(cmd, "give either a group and a location, or --changes")
+		}
 		spec := api.BreakpointSpec{Group: in.args[0], Location: in.args[1]}
 		client.Locate(&spec)
 		request.Until(spec)
 		return nil
+	}, func(step *api.CopyStepRequest) {
+		step.Expr, step.Back, step.Frame, step.Opening = changes.Expr, changes.Back, changes.Frame, changes.Opening
 	})
 }
 
-func stepping(cmd *cobra.Command, request *api.StepRequest, prepare func(*invocation) error) *cobra.Command {
+// stepping completes a command that steps the current stop, or with --hit a private copy. Each adjust completes the request for a copy.
+func stepping(cmd *cobra.Command, request *api.StepRequest, prepare func(*invocation) error, adjust ...func(*api.CopyStepRequest)) *cobra.Command {
 	client.StepFlags(cmd.Flags(), request)
-	return asking(cmd, api.Step, request, prepare,
-		func(in *invocation, state api.FleetState) {
-			in.out.State(state)
-			if hit := state.Hit; hit != nil {
-				// The step is done, with or without its source.
-				if source, err := client.Source(in.ctx, in.connection, api.Frame{Process: hit.Process, File: hit.File}); err == nil {
-					in.out.Source(source, hit.Line, hit.Line, 2)
-				}
+	hit := copyFlag(cmd)
+	cmd.MarkFlagsMutuallyExclusive("hit", "wait")
+	return invoking(cmd, func(in *invocation) error {
+		if prepare != nil {
+			if err := prepare(in); err != nil {
+				return err
 			}
-		})
+		}
+		if *hit != "" {
+			step := request.InCopy(*hit)
+			for _, complete := range adjust {
+				complete(&step)
+			}
+			return stepCopy(in, step)
+		}
+		if request.Kind == api.StepChanges {
+			return usageError(cmd, "--changes works in a private copy, so give it the --hit of a snapshot")
+		}
+		state, err := call(in, api.Step, *request)
+		if err != nil {
+			return err
+		}
+		if in.json {
+			return in.printJSON(&state)
+		}
+		if in.out.State(state); state.Hit != nil {
+			showSource(in, *state.Hit, "")
+		}
+		return nil
+	})
+}
+
+// showSource follows a step, which is done with or without its source. The id is that of a snapshot, or empty.
+func showSource(in *invocation, hit api.Hit, id string) {
+	if source, err := client.Source(in.ctx, in.connection, api.Frame{Process: hit.Process, File: hit.File, Hit: id}); err == nil {
+		in.out.Source(source, hit.Line, hit.Line, 2)
+	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -35,6 +36,10 @@ func stackFlags(cmd *cobra.Command, hit, process *string, goroutine *int64) {
 // scopeFlags defines the options that pick a frame.
 func scopeFlags(cmd *cobra.Command, scope *api.Scope) {
 	stackFlags(cmd, &scope.Hit, &scope.Process, &scope.Goroutine)
+	frameFlag(cmd, scope)
+}
+
+func frameFlag(cmd *cobra.Command, scope *api.Scope) {
 	cmd.Flags().IntVar(&scope.Frame, "frame", 0, "use the frame with this `number` in the stack")
 	flag := cmd.Flags().Lookup("frame")
 	scope.Opening, flag.Value = true, frameValue{flag.Value, scope}
@@ -121,6 +126,9 @@ func printCommand() *cobra.Command {
 			return &values, err
 		}
 		value, err := call(in, api.Eval, request)
+		if !value.Unavailable { // only a private step shows what was not read from the process
+			value.Basis = cmp.Or(value.Basis, api.Happened)
+		}
 		return &value, err
 	}, func(in *invocation, result any) {
 		switch result := result.(type) {
@@ -129,8 +137,9 @@ func printCommand() *cobra.Command {
 		case *api.Variable:
 			// A script that reads the value gets nothing else.
 			bare := *result
-			bare.Inferred = false
+			bare.Inferred, bare.Basis = false, ""
 			in.out.Value(bare, request.Page)
+			render.New(cmd.ErrOrStderr(), false).Basis(result.Basis)
 			if result.Inferred {
 				render.New(cmd.ErrOrStderr(), false).Warnf("(unsure: this value is inferred from optimised code, and in rare cases is wrong)")
 			}
@@ -147,19 +156,38 @@ func localsCommand() *cobra.Command {
 
 func setCommand() *cobra.Command {
 	var request api.SetRequest
-	cmd := &cobra.Command{Use: "set VARIABLE = VALUE", Short: "Change a variable in the paused fleet", Example: "  lull set 'discount = -5' --frame 3", Args: takes(1, many)}
+	cmd := &cobra.Command{
+		Use: "set VARIABLE = VALUE", Short: "Change a variable in the paused fleet, or in a private copy of a snapshot",
+		Example: "  lull set 'discount = -5' --frame 3", Args: takes(1, many),
+	}
 	scopeFlags(cmd, &request.Scope)
-	return asking(cmd, api.Set, &request, func(in *invocation) error {
+	return invoking(cmd, func(in *invocation) error {
 		var ok bool
-		if request.Target, request.Value, ok = client.SplitAssignment(strings.Join(in.args, " ")); ok {
-			return nil
+		if request.Target, request.Value, ok = client.SplitAssignment(strings.Join(in.args, " ")); !ok {
+			if len(in.args) != 2 {
+				return usageError(cmd, "that is not an assignment")
+			}
+			request.Target, request.Value = in.args[0], in.args[1]
 		}
-		if len(in.args) != 2 {
-			return usageError(cmd, "that is not an assignment")
+		c, err := in.client()
+		if err != nil {
+			return err
 		}
-		request.Target, request.Value = in.args[0], in.args[1]
+		if isCopy, err := client.IsSnapshot(in.ctx, c, request.Hit); err != nil {
+			return err
+		} else if isCopy {
+			return stepCopy(in, request.InCopy())
+		}
+		v, err := api.Set.Call(in.ctx, c, request)
+		if err != nil {
+			return err
+		}
+		if in.json {
+			return in.printJSON(&v)
+		}
+		in.out.Linef("%s = %s", request.Target, v.Value)
 		return nil
-	}, func(in *invocation, v api.Variable) { in.out.Linef("%s = %s", request.Target, v.Value) })
+	})
 }
 
 func listCommand() *cobra.Command {

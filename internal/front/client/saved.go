@@ -22,6 +22,7 @@ const (
 
 // Save writes a snapshot, its binaries and their source to one file, which only its owner can read. A failure leaves no file.
 func Save(ctx context.Context, c *rpc.Client, hit, path string) (about api.Snapshot, err error) {
+	hit, _ = api.CutPath(hit) // the ids of private steps work in the file too
 	if _, err := os.Lstat(path); err == nil {
 		return about, fmt.Errorf("%s exists; remove it, or name another file", path)
 	}

@@ -170,7 +170,11 @@ func (p *prompt) step(ctx context.Context, kind api.StepKind, args string) error
 	if err != nil {
 		return err
 	}
-	if !into.Remote && p.scope.Hit != "" && !p.session.Holds(p.shown) {
+	inCopy, err := p.isInCopy(ctx)
+	if err != nil {
+		return err
+	}
+	if !inCopy && !into.Remote && p.scope.Hit != "" && !p.session.Holds(p.shown) {
 		if kind == api.StepOut {
 			return p.stepOutInRecord(ctx, strings.Join(words, ""))
 		}
@@ -187,10 +191,16 @@ func (p *prompt) step(ctx context.Context, kind api.StepKind, args string) error
 	if err != nil || count == 0 {
 		return err
 	}
+	if inCopy {
+		return p.stepCopy(ctx, request.InCopy(p.scope.Hit), count)
+	}
 	return p.takeSteps(ctx, request, count)
 }
 
 func (p *prompt) until(ctx context.Context, args string) error {
+	if found := changesOptions().FindStringSubmatch(args); found != nil {
+		return p.untilChanges(ctx, found[2], found[1]+found[3] != "")
+	}
 	if _, condition := cutCondition(args); condition != "" {
 		return errors.New("`until` takes no condition; give the same place and condition to `break`, and then `continue`")
 	}
@@ -206,6 +216,11 @@ func (p *prompt) until(ctx context.Context, args string) error {
 		return err
 	}
 	request.Until(spec)
+	if isCopy, err := p.readsSnapshot(ctx); err != nil {
+		return err
+	} else if isCopy {
+		return p.stepCopy(ctx, request.InCopy(p.scope.Hit), 1)
+	}
 	return p.takeSteps(ctx, request, 1)
 }
 

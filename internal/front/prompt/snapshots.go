@@ -101,6 +101,11 @@ func (p *prompt) travel(ctx context.Context, args string, direction int) error {
 	if err != nil {
 		return err
 	}
+	if inCopy, err := p.isInCopy(ctx); err != nil {
+		return err
+	} else if inCopy {
+		return p.stepCopy(ctx, api.CopyStepRequest{Kind: map[int]api.StepKind{-1: api.StepBack, 1: api.StepOver}[direction]}, count)
+	}
 	steps, from, err := p.recorded(ctx)
 	if err != nil {
 		return err
@@ -116,14 +121,19 @@ func (p *prompt) travel(ctx context.Context, args string, direction int) error {
 	if err := p.visit(ctx, api.Scope{Hit: steps[to].ID}); err != nil {
 		return err
 	}
-	if a, b := steps[from], steps[to]; a.Process != b.Process || a.Goroutine != b.Goroutine || a.Function != b.Function {
+	return p.showChanges(ctx, steps[from], steps[to])
+}
+
+// showChanges shows the variables that differ between two steps, if both are in the same function.
+func (p *prompt) showChanges(ctx context.Context, a, b api.Hit) error {
+	if a.Process != b.Process || a.Goroutine != b.Goroutine || a.Function != b.Function {
 		return nil
 	}
-	before, err := api.GetLocals.Call(ctx, p.rpc, api.LocalsRequest{Scope: api.Scope{Hit: steps[from].ID}})
+	before, err := api.GetLocals.Call(ctx, p.rpc, api.LocalsRequest{Scope: api.Scope{Hit: a.ID}})
 	if err != nil {
 		return err
 	}
-	return show(ctx, p, api.GetLocals, api.LocalsRequest{Scope: p.scope}, func(after api.VariableList) { p.out.Changes(before.Variables, after.Variables) })
+	return show(ctx, p, api.GetLocals, api.LocalsRequest{Scope: api.Scope{Hit: b.ID}}, func(after api.VariableList) { p.out.Changes(before.Variables, after.Variables) })
 }
 
 func (p *prompt) save(ctx context.Context, file string) error {

@@ -62,7 +62,13 @@ func (p *prompt) set(ctx context.Context, args string) error {
 	if scope.Hit == "" { // even if the user last saw the fleet running
 		scope.Stop = p.shown.Stop
 	}
-	return show(ctx, p, api.Set, api.SetRequest{Scope: scope, Target: target, Value: value}, func(v api.Variable) { p.out.Linef("%s = %s", target, v.Value) })
+	request := api.SetRequest{Scope: scope, Target: target, Value: value}
+	if isCopy, err := client.IsSnapshot(ctx, p.rpc, scope.Hit); err != nil {
+		return err
+	} else if isCopy {
+		return p.stepCopy(ctx, request.InCopy(), 1)
+	}
+	return show(ctx, p, api.Set, request, func(v api.Variable) { p.out.Linef("%s = %s", target, v.Value) })
 }
 
 func (p *prompt) each(ctx context.Context, args string) error {

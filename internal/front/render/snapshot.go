@@ -62,9 +62,9 @@ func (p *Printer) Changes(before, after []api.Variable) {
 		switch i := slices.IndexFunc(before, func(old api.Variable) bool { return old.Name == v.Name }); {
 		case v.Unavailable:
 		case i < 0 || before[i].Unavailable:
-			p.line(strong.of("%s", v.Name), plain.of(" = %s", v.Value), inferred(v.Inferred))
+			p.line(strong.of("%s", v.Name), plain.of(" = %s", v.Value), inferred(v.Inferred), basis(v.Basis))
 		case before[i].Value != v.Value:
-			p.line(strong.of("%s", v.Name), plain.of(" = %s", v.Value), faint.of("  (was %s)", before[i].Value), inferred(v.Inferred || before[i].Inferred))
+			p.line(strong.of("%s", v.Name), plain.of(" = %s", v.Value), faint.of("  (was %s)", before[i].Value), inferred(v.Inferred || before[i].Inferred), basis(v.Basis))
 		}
 	}
 }

@@ -30,7 +30,9 @@ func (p *Printer) Stack(stack api.Stack, options StackOptions) {
 	if !stack.Snapshot { // which is usually read before it is stored
 		p.storing(stack.Hit, "this stack")
 	}
-	if stack.Snapshot {
+	if stack.Hit != nil && stack.Hit.Basis != "" {
+		p.lineBasis(*stack.Hit)
+	} else if stack.Snapshot {
 		p.line(faint.of("A snapshot: it reads like a stop, and the fleet does not wait."))
 	} else if stack.Running {
 		p.line(faint.of("A recording: only what was copied can be read. Other goroutines ran meanwhile, so shared objects may be of different moments."))

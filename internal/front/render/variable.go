@@ -25,7 +25,7 @@ func (p *Printer) variables(indent string, variables []api.Variable) {
 		if !v.Unavailable && utf8.RuneCountInString(v.Value) > widestValue {
 			v.Value = fmt.Sprintf("%.*s…", widestValue, v.Value)
 		}
-		p.line(plain.of("%s%s", indent, v.Name), faint.of(" = "), value(v), inferred(v.Inferred))
+		p.line(plain.of("%s%s", indent, v.Name), faint.of(" = "), value(v), inferred(v.Inferred), basis(v.Basis))
 	}
 }
 
@@ -35,9 +35,9 @@ const InferredMark = "  (inferred)"
 // Marked returns a value's one line, with its mark if it has one.
 func Marked(v api.Variable) string {
 	if v.Inferred {
-		return v.Value + InferredMark
+		v.Value += InferredMark
 	}
-	return v.Value
+	return v.Value + BasisMark(v.Basis)
 }
 
 func inferred(isInferred bool) span {
@@ -70,10 +70,10 @@ func (p *Printer) Value(v api.Variable, page api.Page) {
 	partial := v.Indexed && (page.Start > 0 || end < v.Len)
 	unfolded := slices.ContainsFunc(v.Children, func(child api.Variable) bool { return len(child.Children) > 0 })
 	if len(v.Children) == 0 && (page.Start == 0 || !v.Indexed) || !partial && (v.Readable || !unfolded && len(v.Value) <= widestValue) {
-		p.line(value(v), inferred(v.Inferred))
+		p.line(value(v), inferred(v.Inferred), basis(v.Basis))
 		return
 	}
-	p.line(strong.of("%s", typeOf(v)), lengthOf(v), inferred(v.Inferred))
+	p.line(strong.of("%s", typeOf(v)), lengthOf(v), inferred(v.Inferred), basis(v.Basis))
 	p.children(indentation, v.Children)
 	if v.Indexed && end < v.Len {
 		p.line(faint.of("%s… %d more; see them with --start %d", indentation, v.Len-end, end))

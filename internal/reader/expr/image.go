@@ -65,6 +65,8 @@ type Image struct {
 	*Program
 	// Goroutine is the address of the g that calls are made for, or zero.
 	Goroutine uint64
+	// OnString, if it is not nil, is told where a string's bytes are before they are read. They never change.
+	OnString func(addr, size uint64)
 
 	memory Memory
 	steps  int // that are left

@@ -183,6 +183,9 @@ func (v Value) Elements() (first Value, count int64, err error) {
 	if count == 0 && has(v.Type, types.IsString) { // an empty one may have no pointer in its frame
 		err = nil
 	}
+	if v.Image.OnString != nil && has(v.Type, types.IsString) {
+		v.Image.OnString(addr, uint64(count))
+	}
 	return v.Image.At(typ, addr), count, err
 }
 

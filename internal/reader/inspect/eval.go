@@ -80,6 +80,7 @@ func (s *scope) show(source string, limits values.Limits) (api.Variable, error) 
 		}
 	}
 	s.image().ReadUnsettled = false
+	judge := s.judging()
 	e, v, err := s.evaluate(source, nil)
 	if err != nil {
 		return api.Variable{}, err
@@ -97,7 +98,7 @@ func (s *scope) show(source string, limits values.Limits) (api.Variable, error) 
 	} else {
 		result = noteShape(describe(v, expr.Operand(source), limits))
 	}
-	result.Name = source
+	result.Name, result.Basis = source, judge(result)
 	if e.FirstInferred() != "" || s.image().ReadUnsettled {
 		markInferred(&result)
 	}

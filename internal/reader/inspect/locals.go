@@ -59,7 +59,9 @@ func (s *scope) locals(children int) []api.Variable {
 		described := api.Variable{Value: values.Unavailable(b.why()), Unavailable: true, Expr: source}
 		if b.Type != nil {
 			s.image().ReadUnsettled = false
+			judge := s.judging()
 			described = noteShape(r.Describe(found[i], source, s.limitsFor(b, found[i].Type, children)))
+			described.Basis = judge(described)
 			if b.Inferred || s.image().ReadUnsettled {
 				markInferred(&described)
 			}

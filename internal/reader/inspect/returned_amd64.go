@@ -51,11 +51,12 @@ func (st *still) returned(r step.Return) (list []api.Variable) {
 				v = v.As(typ)
 			}
 		}
+		judge := s.judging()
 		described := renderer.Describe(v, "", values.Limits{Width: maxLocalLine, Text: values.ShortText, Nest: 2})
 		if strings.Contains(described.Type, "go.shape.") {
 			described.Value += typeUnknown
 		}
-		described.Name = fmt.Sprint("~r", i)
+		described.Name, described.Basis = fmt.Sprint("~r", i), judge(described)
 		list = append(list, described)
 	}
 	return list

@@ -58,6 +58,7 @@ type scope struct {
 func (s *scope) image() *expr.Image {
 	if s.im == nil {
 		s.im = expr.NewImage(s.tables.programFor(s.process), s.mem)
+		s.im.OnString = s.witness().Vouch
 		if s.still != nil {
 			s.im.Goroutine = s.mem.ToProcess(s.still.at.G)
 		}
@@ -317,6 +318,7 @@ func (s *scope) hideStale(b *binding, v expr.Value) {
 	if s.lifetimes == nil || b.InClosure != 0 {
 		return
 	}
+	defer s.witness().LookAway()() // the collector's records are no part of the value
 	for _, offset := range values.PointerWords(v.Image.Program, v.Type, v.Size()) {
 		i := slices.IndexFunc(b.Pieces, func(p variables.Piece) bool { return p.Contains(offset) })
 		pointer, err := v.Image.Word(v.Addr + offset)

@@ -34,6 +34,8 @@ type cpu struct {
 	flags
 	// work is how many more instructions may run.
 	work int
+	// kernel stands for a system call. If it is nil, there can be none.
+	kernel func()
 }
 
 type flags struct {

@@ -17,7 +17,9 @@ type instruction struct {
 	length    uint8
 	condition uint8
 	repeats   bool
-	flow      flow
+	// locks says that it is an atomic change of memory, or a system call. MayAcquire says that it moves four or eight bytes from memory, as an atomic load does.
+	locks, mayAcquire bool
+	flow              flow
 }
 
 // A flow says where the thread goes after an instruction.
@@ -55,7 +57,9 @@ type operand struct {
 type block struct {
 	addr uint64 // in the file
 	hook hook
-	code []instruction
+	// onward is the hook for a Copy.
+	onward copyHook
+	code   []instruction
 }
 
 const (
@@ -123,6 +127,8 @@ func decode(text []byte) (in instruction, _ x86asm.Op) {
 		switch prefix & 0xff {
 		case x86asm.PrefixREP:
 			in.repeats = true
+		case x86asm.PrefixLOCK:
+			in.locks = true
 		case x86asm.PrefixAddrSize, x86asm.PrefixGS:
 			return in, raw.Op
 		}
@@ -138,6 +144,8 @@ func decode(text []byte) (in instruction, _ x86asm.Op) {
 			}
 		}
 	}
+	in.locks = in.locks || raw.Op == x86asm.SYSCALL || raw.Op == x86asm.XCHG && (in.a.kind == inMemory || in.b.kind == inMemory)
+	in.mayAcquire = raw.Op == x86asm.MOV && in.b.kind == inMemory && in.b.size >= 4
 	if found, ok := conditionals[raw.Op]; ok {
 		in.run, in.condition = found.run, found.condition
 	} else if in.run = integerOperations[raw.Op]; in.run == nil && slices.Contains([]operandKind{in.a.kind, in.b.kind}, vector) {

@@ -5,9 +5,13 @@
 // right result or fails with the image's error. A call runs on a goroutine, an M and a P
 // that are made up for it, so it does not matter what the process's own were doing.
 //
+// A Copy instead goes on with the process's own goroutines, from where one of them was stopped. It is what a private step runs.
+//
 //	program, globals, reach   what is known of an executable; shared by all goroutines
 //	machine, refusal   a call, and why one gives no result
 //	memory             the copy
 //	hooks, routines, race   the few functions of the runtime that are not interpreted
+//	copy, copymemory   a Copy, and what can be read of it
+//	scheduler, outside, wake   the runtime and the kernel that a Copy has
 //	decode, cpu, integer, float, vector   the processor
 package interp

@@ -15,6 +15,8 @@ type preset struct {
 	source     presetSource
 	// elementBytes is not zero for a slice whose elements are initial too.
 	elementBytes uint64
+	// onlyInCalls says that a Copy has the process's value, since it goes on with the process's own goroutines.
+	onlyInCalls bool
 }
 
 type presetSource uint8
@@ -54,6 +56,10 @@ var sliceTables = map[string]uint64{
 // caches start afresh, which changes only what a call costs. See isOwnItab for the table of itabs.
 const caches = `fmt.ppFree runtime.itabTable runtime.itabTableInit runtime.emptyTypeAssertCache runtime.emptyInterfaceSwitchCache`
 
+// inUseByGoroutines are those of idle that the goroutines of the process have already gone by.
+const inUseByGoroutines = `runtime.lullCore runtime.lullCycles runtime.runningPanicDefers
+	runtime.stringType runtime.sliceType runtime.uint16Type runtime.uint32Type runtime.uint64Type`
+
 var presets = func() map[string]preset {
 	all := map[string]preset{"internal/cpu.X86": {source: features}}
 	for source, names := range map[presetSource]string{
@@ -62,6 +68,9 @@ var presets = func() map[string]preset {
 		for name := range strings.FieldsSeq(names) {
 			all[name] = preset{source: source}
 		}
+	}
+	for name := range strings.FieldsSeq(caches + " " + inUseByGoroutines) {
+		all[name] = preset{source: all[name].source, onlyInCalls: true}
 	}
 	for name, size := range sliceTables {
 		all[name] = preset{source: initial, elementBytes: size}
@@ -74,7 +83,7 @@ var baseline = []string{"HasSSE3", "HasSSSE3", "HasSSE41", "HasSSE42", "HasPOPCN
 
 func presetFor(name []byte) (preset, bool) {
 	if bytes.Contains(name, []byte("..typeAssert.")) || bytes.Contains(name, []byte("..interfaceSwitch.")) { // each statement's own cache
-		return preset{source: initial}, true
+		return preset{source: initial, onlyInCalls: true}, true
 	}
 	found, ok := presets[string(name)]
 	return found, ok
@@ -109,6 +118,9 @@ func (m *Machine) fillPresets(p *page) {
 	for _, global := range in.presetsFrom(base) {
 		if global.addr >= base+pageSize {
 			break
+		}
+		if global.onlyInCalls && m.goesOn {
+			continue
 		}
 		start, end := max(global.addr, base)-base, min(global.addr+global.size, base+pageSize)-base
 		switch global.source {

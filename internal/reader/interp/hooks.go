@@ -133,12 +133,14 @@ func monotonicNow(m *Machine) bool {
 	return m.ret()
 }
 
-// random is SplitMix64, so that a call is the same each time.
-func random(m *Machine) bool {
+func random(m *Machine) bool { return m.ret(m.nextRandom()) }
+
+// nextRandom is SplitMix64, so that a call is the same each time.
+func (m *Machine) nextRandom() uint64 {
 	m.random += 0x9e3779b97f4a7c15
 	z := (m.random ^ m.random>>30) * 0xbf58476d1ce4e5b9
 	z = (z ^ z>>27) * 0x94d049bb133111eb
-	return m.ret(z ^ z>>31)
+	return z ^ z>>31
 }
 
 // newFromPool finds the pool empty, as any pool may be.

@@ -11,7 +11,7 @@ import (
 var integerOperations = map[x86asm.Op]operation{
 	x86asm.NOP: nothing, x86asm.PAUSE: nothing, x86asm.LFENCE: nothing, x86asm.MFENCE: nothing, x86asm.SFENCE: nothing,
 	x86asm.PREFETCHT0: nothing, x86asm.PREFETCHNTA: nothing,
-	x86asm.SYSCALL: func(c *cpu, _ *instruction) { refuse(ErrOutside, "system call %d", c.r[ax]) },
+	x86asm.SYSCALL: systemCall,
 
 	x86asm.JMP:   func(c *cpu, in *instruction) { c.r[pc] = c.get(&in.a) },
 	x86asm.CALL:  call,
@@ -79,6 +79,13 @@ var integerOperations = map[x86asm.Op]operation{
 }
 
 func nothing(*cpu, *instruction) {}
+
+func systemCall(c *cpu, _ *instruction) {
+	if c.kernel == nil {
+		refuse(ErrOutside, "system call %d", c.r[ax])
+	}
+	c.kernel()
+}
 
 // checkNil stands for a load whose only purpose is to fault. A partial copy need not have the byte.
 func checkNil(c *cpu, in *instruction) {

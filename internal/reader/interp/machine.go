@@ -22,7 +22,6 @@ const (
 	userStack   = systemStack + stackBytes
 	heapStart   = userStack + stackBytes
 	stackBytes  = 4 << 20
-	maxHeap     = 32 << 20
 )
 
 // MaxFrame bounds the arguments and results that go on the stack.
@@ -59,12 +58,14 @@ type Machine struct {
 	returned       bool
 	// listsCallers says that the runtime's latest walk of the stack is for runtime.Caller or its like.
 	listsCallers bool
+	// goesOn says that the machine is that of a Copy.
+	goesOn bool
 }
 
 // New returns a machine that has copied nothing yet. Its level is above that of any machine in its Memory.
 func (p *Program) New(process Process, level int) *Machine {
 	m := &Machine{program: p, process: process, biases: append([]uint64{process.Entry - p.modules[0].file.Entry}, process.Plugins...)}
-	m.memory = memory{source: process, own: Base + uint64(level)*Span, preset: m.fillPresets, expect: m.expectNear, pages: map[uint64]*page{}}
+	m.memory = memory{source: process, own: Base + uint64(level)*Span, span: Span, preset: m.fillPresets, expect: m.expectNear, pages: map[uint64]*page{}}
 	m.heap, m.itabs = m.own+heapStart, m.own
 	return m
 }
@@ -262,7 +263,7 @@ func (m *Machine) makeGoroutine() {
 // allocate returns zeros that are never freed, so nothing need know their type.
 func (m *Machine) allocate(size uint64) uint64 {
 	const align = 16
-	addr := m.heap
+	addr, maxHeap := m.heap, m.span/2
 	if size > m.own+heapStart+maxHeap-addr {
 		refuse(ErrLimit, "it allocates over %d MiB", maxHeap>>20)
 	}

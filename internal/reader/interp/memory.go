@@ -50,15 +50,17 @@ func (c *contents) mark(start, end uint64) {
 type memory struct {
 	source Memory
 	// own is where the machine's stacks and heap lie. They start as zeros.
-	own uint64
+	own, span uint64
 	// preset fills in the bytes of a new page that do not come from the process.
 	preset func(*page)
 	// expect is told of an address that is about to be fetched.
 	expect func(addr uint64)
+	// observe, if it is not nil, is told of each read and write of the code's.
+	observe func(addr, size uint64, writes bool)
 
 	pages  map[uint64]*page
 	recent [512]*page
-	call   int
+	call   int // negative if no write is ever taken back
 	undo   []savedPage
 	fresh  uint64 // the first page of the heap that no earlier call has used
 }
@@ -68,7 +70,7 @@ type savedPage struct {
 	before page
 }
 
-func (m *memory) isOwn(addr uint64) bool { return addr-m.own < Span }
+func (m *memory) isOwn(addr uint64) bool { return addr-m.own < m.span }
 
 func (m *memory) page(addr uint64) *page {
 	if p := m.recent[addr/pageSize%uint64(len(m.recent))]; p != nil && p.number == addr/pageSize {
@@ -104,6 +106,9 @@ func (m *memory) readable(addr, size uint64) []byte {
 	end := start + min(size, pageSize-start)
 	if err := m.fill(p, start, end); err != nil {
 		panic(refusal{err})
+	}
+	if m.observe != nil {
+		m.observe(addr, end-start, false)
 	}
 	return p.data[start:end]
 }
@@ -160,12 +165,15 @@ func (m *memory) fetch(p *page) (whole bool) {
 func (m *memory) writable(addr, size uint64) []byte {
 	p, start := m.page(addr), addr%pageSize
 	if p.savedIn != m.call {
-		if !m.isDisposable(addr) {
+		if m.call >= 0 && !m.isDisposable(addr) {
 			m.undo = append(m.undo, savedPage{p, *p})
 		}
 		p.savedIn, p.written = m.call, true
 	}
 	end := start + min(size, pageSize-start)
+	if m.observe != nil {
+		m.observe(addr, end-start, true)
+	}
 	p.mark(start, end)
 	return p.data[start:end]
 }
@@ -203,6 +211,9 @@ func (m *memory) write(buf []byte, addr uint64) {
 // load reads a number of up to eight bytes.
 func (m *memory) load(addr uint64, size uint8) uint64 {
 	if p, at := m.page(addr), addr%pageSize; p.whole && at <= pageSize-wordSize {
+		if m.observe != nil {
+			m.observe(addr, uint64(size), false)
+		}
 		return binary.LittleEndian.Uint64(p.data[at:]) & mask(size)
 	}
 	var buf [wordSize]byte
@@ -212,6 +223,9 @@ func (m *memory) load(addr uint64, size uint8) uint64 {
 
 func (m *memory) store(addr uint64, size uint8, v uint64) {
 	if p, at := m.page(addr), addr%pageSize; p.whole && p.savedIn == m.call && at <= pageSize-wordSize {
+		if m.observe != nil {
+			m.observe(addr, uint64(size), true)
+		}
 		old := binary.LittleEndian.Uint64(p.data[at:])
 		binary.LittleEndian.PutUint64(p.data[at:], old&^mask(size)|v&mask(size))
 		return

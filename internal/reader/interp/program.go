@@ -32,6 +32,7 @@ type module struct {
 	text       *elf.Prog
 	symbols    map[string]uint64 // those in landmarks
 	hooks      map[uint64]hook
+	copyHooks  map[uint64]copyHook
 	// presets and relocations are in order of address.
 	presets     func() []preset
 	relocations func() []elf.Rela64
@@ -43,7 +44,8 @@ type module struct {
 const blockBits = 16
 
 // landmarks are the symbols whose addresses are kept.
-var landmarks = []string{exitSymbol, "runtime.sigpanic", "runtime.getitab", "runtime.text", "runtime.types", "runtime.etypes"}
+var landmarks = []string{exitSymbol, "runtime.sigpanic", "runtime.getitab", "runtime.text", "runtime.types", "runtime.etypes",
+	"runtime.schedule", "runtime.execute", "runtime.(*timers).check", "runtime.allgs", "runtime.gcphase"}
 
 const exitSymbol = "runtime.goexit.abi0"
 
@@ -84,15 +86,19 @@ func openModule(file io.ReaderAt) (*module, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &module{file: headers, start: ^uint64(0), symbols: map[string]uint64{}, hooks: map[uint64]hook{}}
+	m := &module{file: headers, start: ^uint64(0), symbols: map[string]uint64{}, hooks: map[uint64]hook{}, copyHooks: map[uint64]copyHook{}}
 	var presets []preset
 	err = eachSymbol(headers, func(name []byte, symbol elf.Sym64) {
 		if slices.Contains(landmarks, string(name)) {
 			m.symbols[string(name)] = symbol.Value
 		}
 		if elf.ST_TYPE(symbol.Info) == elf.STT_FUNC {
-			if found := hookFor(name); found != nil {
+			found := hookFor(name)
+			if found != nil {
 				m.hooks[symbol.Value] = found
+			}
+			if onward := copyHookFor(name, found); onward != nil {
+				m.copyHooks[symbol.Value] = onward
 			}
 		} else if found, ok := presetFor(name); ok {
 			found.addr, found.size = symbol.Value, symbol.Size
@@ -201,7 +207,7 @@ func (m *module) block(addr uint64) *block {
 	const readBytes = 256
 	text := make([]byte, readBytes)
 	n, _ := m.text.ReadAt(text, int64(addr-m.text.Vaddr))
-	b := &block{addr: addr, hook: m.hooks[addr], code: decodeBlock(text[:n])}
+	b := &block{addr: addr, hook: m.hooks[addr], onward: m.copyHooks[addr], code: decodeBlock(text[:n])}
 	if m.blocks[i].Store(b); first != nil {
 		m.blocks[i^1].Store(first)
 	}

@@ -75,6 +75,8 @@ var vectorOperations = map[x86asm.Op]operation{
 	}),
 	x86asm.PSRLQ: combine(func(x, y xmm, _ uint8) xmm { return xmm{x[0] >> y[0], x[1] >> y[0]} }),
 	x86asm.PSLLQ: combine(func(x, y xmm, _ uint8) xmm { return xmm{x[0] << y[0], x[1] << y[0]} }),
+	x86asm.PSLLD: combine(func(x, y xmm, _ uint8) xmm { return lanes(4, func(i uint8) uint64 { return x.lane(i, 4) << y[0] }) }),
+	x86asm.PSRLD: combine(func(x, y xmm, _ uint8) xmm { return lanes(4, func(i uint8) uint64 { return x.lane(i, 4) >> y[0] }) }),
 	x86asm.PSRLDQ: combine(func(x, y xmm, _ uint8) xmm {
 		return lanes(1, func(i uint8) uint64 { return x.lane(i+uint8(y[0]), 1) * bit(uint64(i)+y[0] < xmmBytes) })
 	}),

@@ -1,0 +1,47 @@
+package private
+
+import (
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/api"
+)
+
+func TestCertaintyEndsAtTheFirstEdge(t *testing.T) {
+	t.Parallel()
+	eachBuild(t, func(f till) {
+		for name, does := range map[string]string{
+			"lock": "takes a lock", "load": "uses an atomic", "add": "uses an atomic", "method": "uses an atomic", "length": "uses a channel",
+			"select": "uses a channel", "clock": "reads the clock", "random": "takes a random number", "secret": "takes a random number",
+			"order": "iterates over a map", "print": "makes a system call", "count": "", "where": "uses an address as a number", "go": "",
+		} {
+			start, answer := f.snapshot("back", "try", "back", "/try?real=1&name="+name)
+			end := f.expect(start, "tried", api.Predicted, "until", "back", at("tried")).Hit
+			if !strings.HasPrefix(end.Edge, does) || !strings.Contains(end.Edge, " at "+at(name)) {
+				f.T.Errorf("%s has the edge %q, want %q at %s", name, end.Edge, does, at(name))
+			}
+			if name == "go" || name == "secret" || name == "print" {
+				f.shows(end.ID, "result", answer, api.Predicted)
+			}
+		}
+		start, _ := f.snapshot("back", "try", "back", "/try?real=1&name=hash")
+		_, _, output := f.toEnd(start, "stepout")
+		has(f.T, output, "INFO hashing sum=ba7816bf8f01cfea")
+	})
+}
+
+func TestOnlyWhatTheGoroutineTouchedHappened(t *testing.T) {
+	t.Parallel()
+	eachBuild(t, func(f till) {
+		start, answer := f.snapshot("back", "try", "back", "/try?real=1&name=pure")
+		end := f.expect(start, "tried", api.Happened, "until", "back", at("tried")).Hit.ID
+		f.shows(end, "result", answer, api.Happened)
+		f.shows(end, "name", `"pure"`, api.Happened)
+		f.shows(end, "main.shared[0]", "10", api.Happened)
+		f.shows(end, "main.shared[1]", "20", api.Earlier)
+		f.shows(end, "main.counter", "0", api.Earlier)
+		f.shows(end, "main.pair.A", "5", api.Happened)
+		f.shows(end, "main.pair.B", "2", api.Earlier)
+		f.shows(end, "main.pair.A + main.pair.B", "7", api.Predicted) // which is of two moments
+	})
+}

@@ -1,0 +1,2 @@
+// Package private tests private steps from snapshots on real fleets.
+package private

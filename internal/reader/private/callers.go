@@ -1,0 +1,101 @@
+package private
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/reader/interp"
+	"lull.example/lull/internal/token"
+)
+
+// A cutOff says why the copy of a caller cannot be given its reply. It holds for the snapshot, so trying again would not help.
+type cutOff string
+
+func (c cutOff) Error() string { return cannotGoOn(string(c)).Error() }
+
+// runOut runs the copy until the request has nothing more to do in its process.
+func (r *runner) runOut() error {
+	if _, err := r.run(interp.Course{}, whileServing); err != nil || slices.ContainsFunc(r.copy.Output, isReply) {
+		return err
+	}
+	// A gRPC connection's writer is not woken if it was already waiting for a core.
+	woke, err := r.copy.WakeRunnable(nil, "google.golang.org/grpc/internal/transport.(*loopyWriter).run")
+	if woke && err == nil {
+		_, err = r.run(interp.Course{}, whileServing)
+	}
+	return err
+}
+
+func isReply(w interp.Write) bool {
+	return w.IsSocket && (w.HasFrames || bytes.HasPrefix(w.Data, []byte("HTTP/")))
+}
+
+// goUp runs the copy to its end, and gives the bytes of its reply to a copy of the caller. Then it lends a runner for that.
+func (r *runner) goUp(then func(*runner) (*position, error)) (to *position, err error) {
+	if err := r.runOut(); err != nil {
+		return nil, err
+	}
+	caller, isKept := r.processNamed(uint64(r.caller.Incarnation))
+	switch {
+	case !r.isServed():
+		return nil, cannotGoOn(r.whyIdle(0))
+	case r.caller.IsZero():
+		return nil, cutOff("the request has ended, and no caller of it is known")
+	case !isKept:
+		return nil, cutOff("the handler has returned, and its caller is not in the snapshot")
+	case r.isForwarded:
+		return nil, cutOff(fmt.Sprintf("the handler has returned, and its reply would reach %s through a proxy that is not in the snapshot", caller.Name))
+	}
+	r.collect()
+	err = r.in(caller.Incarnation, func(up *runner) error {
+		chain, err := up.waiterOn(r.caller)
+		if err != nil {
+			return err
+		}
+		up.position = &position{basis: r.basis, edge: r.edge, note: r.note, output: r.output, trail: r.trail}
+		if up.basis == api.Happened {
+			up.basis, up.edge = api.Predicted, "sends its reply"
+		}
+		if err := up.start(chain, r.callers+1, func() error { return up.deliver(r.copy.Output) }); err != nil {
+			return err
+		}
+		to, err = then(up)
+		return err
+	})
+	return to, err
+}
+
+// waiterOn returns the chain of the goroutine that waits on a call.
+func (r *runner) waiterOn(link token.Link) (token.Chain, error) {
+	records, err := r.snapshot.CallRecords()
+	if err != nil {
+		return token.Chain{}, err
+	}
+	chain, err := records.Resolve(link)
+	if errors.Is(err, token.ErrReturned) || errors.Is(err, token.ErrShared) || err == nil && chain.Sent != nil {
+		return chain, cutOff("the handler has returned, and no goroutine of its caller was waiting for it")
+	}
+	return chain, err
+}
+
+// deliver gives a new copy all that its callee has written to their connection.
+func (r *runner) deliver(writes []interp.Write) error {
+	why := "the handler has returned, but its reply was not written, as when the goroutine that writes to its connection was busy as the snapshot was taken"
+	for _, w := range mergeWrites(writes, true) {
+		if w.Remote.Port() == 0 {
+			continue
+		}
+		if w.IsEncrypted {
+			why = "the handler has returned, and a reply over TLS cannot be given to the copy of " + r.Name
+			continue
+		}
+		if err := r.copy.Deliver(w.Remote.Port(), w.Data); !errors.Is(err, interp.ErrNoReader) {
+			return err
+		}
+		why = fmt.Sprintf("the handler has returned, but no goroutine of %s was waiting to read from its connection as the snapshot was taken", r.Name)
+	}
+	return cutOff(why)
+}
