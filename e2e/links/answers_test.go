@@ -3,15 +3,14 @@
 package links
 
 import (
-	"errors"
+	"slices"
 	"strings"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 )
 
-// Only the status that fasthttp sends is a failure. If nothing can replace it, the stop is still in the code that set it.
+// Only the status that fasthttp sends is a failure.
 func checkReplacedStatus(f *tiesFleet) {
 	f.Admin.Do("break", "ties", "error")
 	for _, test := range []struct{ path, code string }{{"/fast/replaced", "500"}, {"/fast/kept", "503"}, {"/fast/deferred", "502"}, {"/fast/wrapped", "503"}} {
@@ -20,15 +19,8 @@ func checkReplacedStatus(f *tiesFleet) {
 		if path, code := f.Admin.Print("path"), f.Admin.Print("code"); path != `"`+test.path+`"` || code != test.code {
 			f.t.Fatalf("it stopped for %s with %s, want %+v", path, code, test)
 		}
-		if frames := rig.Ask[api.Stack](f.Admin, "stack").Frames; test.code == "500" && !hasFunction(frames, "main.replaceStatus") {
-			f.t.Errorf("the code that set the status has returned:%s", describe(frames))
-		}
-		if t := f.t; test.path == "/fast/wrapped" {
-			var lost error
-			if !hasFunction(rig.Ask[api.Stack](f.Admin, "stack").Frames, "main.refuse") {
-				lost = errors.New("the code that set the status has returned")
-			}
-			knownbug.Expect(t, "fasthttp-error-lacks-wrapped-handler", lost)
+		if frames := rig.Ask[api.Stack](f.Admin, "stack").Frames; slices.ContainsFunc(frames, func(frame api.Frame) bool { return frame.Hop == 0 && frame.IsOwn() }) {
+			f.t.Errorf("%s: it stopped while a handler could still replace the status:%s", test.path, describe(frames))
 		}
 		f.Admin.Do("continue")
 		cached()
@@ -51,14 +43,7 @@ func checkIndirectlyReplacedStatus(f *tiesFleet) {
 		hits = f.Admin.Do("hits")
 		return strings.Contains(hits, "/fast/last")
 	})
-	const open = "/fast/indirect/registered"
-	var showed error
-	if strings.Contains(hits, open) {
-		showed = errors.New(open + " was answered 200, and is listed")
-	}
-	t := f.t
-	knownbug.Expect(t, "fasthttp-error-fires-for-kept-request", showed)
-	if strings.Contains(strings.ReplaceAll(hits, open, ""), "/fast/indirect") {
+	if strings.Contains(hits, "/fast/indirect") {
 		f.t.Errorf("requests that were answered 200 are listed:\n%s", hits)
 	}
 }

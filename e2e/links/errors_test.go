@@ -38,7 +38,7 @@ func checkErrors(f *fleet) {
 		"http":  {"GET /: 502", "main.serveHTTP", "request.URL.RawQuery"},
 		"h2":    {"GET /: 502", "main.serveHTTP", "request.URL.RawQuery"},
 		"grpc":  {"/Relay/Do: Unknown", "main.viaGRPC", "request.Value"},
-		"fast":  {"GET /: 502", "main.serveFast", "message"},
+		"fast":  {"GET /: 502", "main.door", "message"},
 		"fiber": {"GET /: 500", "main.door", "message"},
 	} {
 		_, succeed := f.send(way + ":a")

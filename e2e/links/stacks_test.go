@@ -60,7 +60,7 @@ func TestLinks(t *testing.T) {
 		run  func(*fleet)
 	}{
 		{"stops", checkStops}, {"unfollowed", checkUnfollowed}, {"senders", checkSenders}, {"mine", checkMine}, {"captures", checkCaptures}, {"state", checkTraceState},
-		{"loops", checkLoops}, {"pools", checkPools}, {"sizes", checkSizes}, {"chores", checkChores}, {"steps", checkSteps},
+		{"loops", checkLoops}, {"pools", checkPools}, {"batches", checkBatches}, {"sizes", checkSizes}, {"chores", checkChores}, {"steps", checkSteps},
 		{"picks", checkPicks}, {"doors", checkDoors}, {"stops-at-doors", checkStopsAtDoors}, {"crowded", checkCrowdedPicks}, {"picks-under-load", checkPicksUnderLoad},
 		{"errors", checkErrors}, {"handlers", checkHandlers}, {"error-order", checkErrorOrder}, {"calls", checkCalls}, {"changes", checkChanges},
 		{"detours", checkDetours}, {"unsent", checkUnsent}, {"relayed", checkRelayed}, {"message-picks", checkMessagePicks},
@@ -113,7 +113,7 @@ func checkUnfollowed(f *fleet) {
 
 func checkText(f *fleet, frames []api.Frame) {
 	text := f.Admin.Do("stack", "--locals")
-	for _, want := range []string{"sent earlier by a", "called by a", "and called from 127.0.0.1:", "traced from a (relay on h2) (not proven to be the direct caller)"} {
+	for _, want := range []string{"while handling a message sent earlier by a", "called by a", "and called from 127.0.0.1:", "traced from a (relay on h2) (not proven to be the direct caller)"} {
 		if !strings.Contains(text, want) {
 			f.t.Errorf("no %q in:\n%s", want, text)
 		}
@@ -235,7 +235,7 @@ func checkLoops(f *fleet) {
 	})
 }
 
-// A channel leads to a request, but proves too little for --mine. A batch's work is for no one request.
+// A channel leads to a request, but proves too little for --mine. A worker's batch, and a turn that has taken up a second message, lead to no one request.
 func checkPools(f *fleet) {
 	f.Admin.Do("break", "relay", "main.leaf", "--mine")
 	_, succeed := f.send("pool:door,http:a", "Lull-Tag", "admin")
@@ -243,10 +243,7 @@ func checkPools(f *fleet) {
 	f.Admin.Finish()
 
 	f.Admin.Do("break", "relay", "main.leaf")
-	for _, route := range []string{
-		"pool-batch:door", "reassigned:a", "wrapped:a", "paired:a", "flushed:a", "copied:a",
-		"kept-mapped:a", "kept-behind:a", "kept-listed:a", "kept-queued:a", "kept-last:a", "kept-fetched:a", "kept-replaced:a", "kept-called:a",
-	} {
+	for _, route := range []string{"pool-batch:door", "reassigned:a", "paired:a", "kept-replaced:a"} {
 		_, first := f.send(route, followed(route)...)
 		_, second := f.send(route, followed(route)...)
 		for range 2 {
@@ -258,6 +255,45 @@ func checkPools(f *fleet) {
 		}
 		first()
 		second()
+	}
+}
+
+// Each of these consumers works on two messages' data in the turn of one. Both passes are that message's, and neither is the other's.
+func checkBatches(f *fleet) {
+	f.Admin.Do("break", "relay", "main.leaf", "--mine")
+	const first, second = 0, 1
+	for way, turn := range map[string]int{
+		"wrapped": first, "kept-fetched": first, "flushed": second, "copied": second,
+		"kept-mapped": second, "kept-behind": second, "kept-listed": second, "kept-queued": second, "kept-last": second, "kept-called": second,
+	} {
+		route := way + ":a"
+		sendBoth := func(own int) (ids [2]int, succeed func()) {
+			tags := [2]string{"another", "another"}
+			tags[own] = "admin"
+			f.lastID.Add(10 - f.lastID.Load()%10) // so that one id is odd and the next even
+			ids[first], succeed = f.send(route, "Lull-Tag", tags[first], "Answer", "once sent")
+			succeed()
+			ids[second], succeed = f.send(route, "Lull-Tag", tags[second])
+			return ids, succeed
+		}
+		_, succeed := sendBoth(1 - turn) // a stop for it would be the next that is waited for
+		succeed()
+
+		ids, succeed := sendBoth(turn)
+		var worked []int
+		for range ids {
+			f.Admin.Wait()
+			frames := f.stack("")
+			sender := [...]string{first: "main.odd", second: "main.even"}[turn]
+			if !slices.Equal(headings(frames), []string{"sent earlier by door", "untraced"}) || !hasFunction(frames, sender) {
+				f.t.Errorf("%s: the stack does not lead to request %d:%s", way, ids[turn], describe(frames))
+			}
+			worked = append(worked, rig.Must(strconv.Atoi(local(frames[0], "id"))))
+			f.resume()
+		}
+		if succeed(); !slices.Equal(slices.Sorted(slices.Values(worked)), ids[:]) {
+			f.t.Errorf("%s: it stopped for the data of %v, want %v", way, worked, ids)
+		}
 	}
 }
 

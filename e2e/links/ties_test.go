@@ -38,7 +38,7 @@ func TestTies(t *testing.T) {
 		"ended-jobs": checkEndedJobs, "waiter": checkWaiter, "reused": checkReusedGoroutine, "others-job": checkOthersJob,
 		"reach": checkReach, "stack": checkClearedStack, "failures": checkFailures, "older-request": checkOlderRequest,
 		"streamed": checkStreamedBody, "turn": checkStepPastTurn, "replaced": checkReplacedStatus, "captured-job": checkCaptureOfOthersJob,
-		"replaced-indirectly": checkIndirectlyReplacedStatus,
+		"replaced-indirectly": checkIndirectlyReplacedStatus, "kept-context": checkKeptContext,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f.t, f.Admin.T, f.client = t, t, &http.Client{Transport: new(http.Transport), Timeout: rig.Patience}
@@ -107,6 +107,19 @@ func checkReusedGoroutine(f *tiesFleet) {
 	if slices.ContainsFunc(frames, func(frame api.Frame) bool { return frame.Hop > 0 && frame.Gap == "" && !frame.Unproven }) {
 		f.t.Errorf("a goroutine that only inherited a message has its sender as proven:%s", describe(frames))
 	}
+}
+
+// The request whose context a consumer has kept ends before the message comes, since both requests use one connection.
+func checkKeptContext(f *tiesFleet) {
+	f.Admin.Do("break", "ties", "main.withContext", "--mine")
+	f.post("/keep-context", "Lull-Tag", "admin")()
+	answer := f.post("/kept-context")
+	f.Admin.Wait()
+	if name := f.Admin.Print("name"); name != `"afterwards"` {
+		f.t.Fatalf("it stopped for the pass %s, which is for an untagged message", name)
+	}
+	f.Admin.Do("continue")
+	answer()
 }
 
 func checkOthersJob(f *tiesFleet) {

@@ -40,6 +40,8 @@ type Chain struct {
 	Disputed bool `json:",omitzero"`
 	// Hijacked says that it is Unproven since the request has become a connection, such as a WebSocket.
 	Hijacked bool `json:",omitzero"`
+	// Outlived says that it is Unproven whatever its context, since the request has ended and the goroutine is on a consumer's turn.
+	Outlived bool `json:",omitzero"`
 	Origin   Origin
 	// MayBeFetched says of a Root that its process has had replies or has called C, so it may have fetched the work.
 	MayBeFetched bool `json:",omitzero"`
@@ -61,7 +63,7 @@ type Chain struct {
 
 // LacksContext reports whether a context of its request would prove the chain.
 func (c Chain) LacksContext() bool {
-	return c.Unproven && c.Inbound != 0 && !c.Disputed && !c.Hijacked
+	return c.Unproven && c.Inbound != 0 && !c.Disputed && !c.Hijacked && !c.Outlived
 }
 
 // Request names an inbound call whose handler is running.
@@ -91,7 +93,9 @@ func (p *Process) Trace(addr uint64, contexts ...uint64) (Chain, error) {
 	if err != nil {
 		return Chain{}, err
 	}
-	return p.chainFrom(r, p.claimOf(r, contexts))
+	c, err := p.chainFrom(r, p.claimOf(r, contexts))
+	c.Outlived = r.inTurn && c.Unproven && c.Returned
+	return c, err
 }
 
 // Resolve returns the chain of the goroutine that waits on link, or else of the one that
@@ -198,7 +202,7 @@ func (p *Process) claimOf(r record, contexts []uint64) claim {
 	case runsHandler:
 		disputed := named != 0 && named != r.serving && p.isServed(named)
 		return claim{r.serving, !disputed, disputed}
-	case named != 0:
+	case named != 0 && (!r.inTurn || p.isServed(named)): // a consumer may have kept the context of an ended request
 		return claim{request: named, proven: true}
 	}
 	return claim{request: r.serving}

@@ -117,7 +117,7 @@ type record struct {
 	Goroutine
 	addr                    uint64
 	alive, handler, spawned bool
-	acting                  bool
+	acting, inTurn          bool
 	serving, mark, open     uint64
 	turn, joins, messages   uint32
 	starter                 moment
@@ -169,6 +169,7 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 		alive:     goruntime.IsAlive(uint64(status)),
 		handler:   state[unsafe.Offsetof(s.Handler)] != 0,
 		acting:    inG[unsafe.Offsetof(abi.LullG{}.Acting)] != 0,
+		inTurn:    inG[unsafe.Offsetof(abi.LullG{}.Jobs)]&abi.LullInTurn != 0,
 		spawned:   state[unsafe.Offsetof(s.Spawned)] != 0,
 		serving:   inG.u64(unsafe.Offsetof(abi.LullG{}.Serving)),
 		mark:      state.u64(unsafe.Offsetof(s.Step)),

@@ -15,7 +15,7 @@ var fasthttpPlan = plan{
 		{in: "TimeoutWithCodeHandler", at: insteadOf("h"), code: "lullHandler(h).act"},
 		{in: "clientGetURLDeadline", at: entry, code: "lull := lullThisCaller()"},
 		{in: "clientGetURLDeadline", at: insteadOf("AcquireRequest"), code: "lull.acquireRequest"},
-		{in: "RequestCtx.Error", at: entry, code: "lullAnswer($1, $0)"},
+		{in: "RequestCtx.Error", at: entry, code: "lullComplain($1, $0)"},
 		{in: "HostClient.doNonNilReqResp", at: entry, code: "if log := lullStartOwnLog(); log != 0 { return $recv.lullLogCall(log, $0, $1) }"},
 		{in: "HostClient.doNonNilReqResp", at: entry, code: "defer lullSent($0, lullSend($0, $recv.Addr))"},
 		// A client gives one of these two, by its version, a body that the program will read as a stream.

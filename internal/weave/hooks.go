@@ -87,7 +87,7 @@ func (p plan) with(more ...hook) plan {
 const shelter = "lullShelter(); defer lullUnshelter()"
 
 var runtimePlan = plan{
-	added: []string{"runtime_answers.go", "runtime_calllog.go", "runtime_errors.go", "runtime_picks.go", "runtime_calls.go", "runtime_contexts.go", "runtime_cycles.go", "runtime_goroutines.go", "runtime_messages.go", "runtime_panics.go", "runtime_requests.go", "runtime_senders.go", "runtime_batches.go", "runtime_stacks.go", "runtime_topics.go"},
+	added: []string{"runtime_calllog.go", "runtime_errors.go", "runtime_picks.go", "runtime_calls.go", "runtime_contexts.go", "runtime_cycles.go", "runtime_goroutines.go", "runtime_messages.go", "runtime_panics.go", "runtime_requests.go", "runtime_senders.go", "runtime_stacks.go", "runtime_topics.go"},
 	hooks: []hook{
 		{in: "g", at: afterField("goid"), code: "lull LullG"}, // these two are in lines of the cache that are hot anyway
 		{in: "g", at: afterField("bubble"), code: "lullCarried *LullCall"},

@@ -19,6 +19,7 @@ import (
 	"lull.example/lull/internal/base/goparse"
 	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/weave/keep"
+	"lull.example/lull/internal/weave/turns"
 )
 
 // isOwn reports whether a compile is of the program's own code, for a machine whose variables lull can read.
@@ -62,7 +63,7 @@ type ownCompile struct {
 	unparsed []error
 }
 
-// compileOwn compiles a package once, with the edits of package keep.
+// compileOwn compiles a package once, with the edits of packages keep and turns.
 func compileOwn(command, files []string) error {
 	c := &ownCompile{command: command, files: files, dir: workFolder(command), positions: token.NewFileSet()}
 	var err error
@@ -112,7 +113,7 @@ func (c *ownCompile) parse() error {
 // edit gives the sources their edits, and returns the first mistake that it found in them.
 func (c *ownCompile) edit() (edited bool, mistake error) {
 	p := keep.Package{Path: flagValue(c.command, "-p"), Positions: c.positions, Importer: c.imports.importer(c.positions), Optimised: !slices.Contains(c.command, "-N")}
-	p.FusesProducts = os.Getenv("GOAMD64") >= "v3"
+	p.FusesProducts, p.Around = os.Getenv("GOAMD64") >= "v3", turns.Edits
 	p.SharesLoopVariables, p.BarsLineDirectives = map[*ast.File]bool{}, map[*ast.File]bool{}
 	for i, s := range c.sources {
 		if c.unparsed[i] == nil {
@@ -176,7 +177,7 @@ func (c *ownCompile) write() ([]string, error) {
 	edited := c.sources[slices.IndexFunc(c.sources, func(s *source) bool { return len(s.edits) > 0 })]
 	// It goes first. An initialiser that reaches a kept function waits for this file's variable, and so for all that are declared before that.
 	support := filepath.Join(c.dir, "_lull_cycles.go")
-	return slices.Concat(command, []string{flags, support}, files), os.WriteFile(support, []byte("package "+edited.tree.Name.Name+keep.Support), 0o666)
+	return slices.Concat(command, []string{flags, support}, files), os.WriteFile(support, []byte("package "+edited.tree.Name.Name+keep.Support+turns.Support), 0o666)
 }
 
 // keepHooks record what can make a pointer stale once its function is done with it.

@@ -20,7 +20,7 @@ import (
 
 // recipe is all of this package, so that nothing which decides what a woven package holds is left out.
 //
-//go:embed added *.go keep/*.go
+//go:embed added *.go keep/*.go turns/*.go
 var recipe embed.FS
 
 // Toolexec runs one tool for the go command, which passes its path and arguments.

@@ -17,7 +17,7 @@
 
 ## A batch that a request flushes, or that another package keeps
 
-Partly fixed. Found by a model tester of the connectors.
+Found by a model tester of the connectors.
 
 - **Cause.** A message belongs to the handler or the context that sends it, whatever its data. And the search above runs only in a package that names a message's type.
 - **Fix.** In each of the program's packages, `lull build` looks for a slice that calls append to, and that is global or has its length compared with a limit. Only the items that are read by a function which empties it count. A statement that gives those to a call ends the work on any message. What it sends is not proven to be the flusher's, so it has no tag. An item with a context or a message of its own keeps that.
@@ -32,4 +32,10 @@ Partly fixed. Found by a model tester of the connectors.
 | A batch that another package returns, or that a dependency keeps | The build reads one package at a time, and no dependency. |
 | A sender's batch in a channel or a map | Those also hold replies and records that are the request's own. |
 
-The ways that end in `has-no-tag` are expected to fail.
+The ways that end in `has-no-tag` were expected to fail.
+
+## How it ended
+
+[The search for kept data and for batches is deleted](../turns.md). Whose data a batch holds cannot be known, so the promise is now that the work was done while handling a request, and the heading says so. `--mine` fires in every flush that its owner's request causes.
+
+**Tests.** `checkBatches` in e2e/links, and the ways of testdata/links/senders/batches.go.

@@ -1,6 +1,6 @@
 # Some indirect code loses a message's tag
 
-Partly fixed. Found by a model tester of the fixes for [kept jobs](kept-job-gets-next-senders-tag.md) and [a deadlock](publish-deadlocks-on-own-context.md), which brought it. `--mine` then lists nothing beyond that point.
+Found by a model tester of the fixes for [kept jobs](kept-job-gets-next-senders-tag.md) and [a deadlock](publish-deadlocks-on-own-context.md), which brought it. `--mine` then lists nothing beyond that point.
 
 ## Fixed
 
@@ -23,4 +23,10 @@ Partly fixed. Found by a model tester of the fixes for [kept jobs](kept-job-gets
 | A consumer looks up what it has kept through a method | The method's result is taken for any message's data, whatever its key. | Trusting a call that is given the message's data kept the tag. But `swap(order)`, which returns the order before, then passed for the current message's. |
 | A context's `Value` asks a context in another struct that it points to | Only that method says which pointer leads to its parent, and to call it can deadlock. | Nothing yet. Following every pointer would also reach other requests' contexts. |
 
-**Tests.** `TestATurnThatKeepsNoOthersDataStaysWithItsMessage`, and the ways `decorated`, `own-type`, `function`, `literal` and `parent-in-job` of testdata/links/senders, are expected to fail.
+**Tests.** `TestATurnThatKeepsNoOthersDataStaysWithItsMessage`, and the ways `decorated`, `own-type`, `function`, `literal` and `parent-in-job` of testdata/links/senders, were expected to fail.
+
+## How it ended
+
+The consumers' rows are fixed. [The search for kept data and for batches is deleted](../turns.md). The tests are `TestNoUseOfDataEndsATurn` in internal/weave/turns, and the ways `kept-by-helper` and `own-in-envelope`.
+
+The workers' rows are [a limit](../../docs/limits.md#whose-work-it-is). The ways `decorated` and `decorated-outbox` have the same frames and the same context, and one sends the request's data and the other an earlier caller's. `parent-in-job` could be told from `session` only by calling a `Value` that the program does not call. The test pins that none of these gets a tag.

@@ -1,7 +1,6 @@
 package render
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,9 +27,9 @@ func Outline(frames []api.Frame, withLibraries bool) (rows []Row) {
 			continue
 		case i == 0:
 		case !SameHop(frames[i-1], f):
-			label("%s %s (%s on %s)%s", cmp.Or(f.Tie, api.CalledBy), f.Process, f.Group, f.Host, Caveats(f))
+			label("%s %s (%s on %s)%s", heading(f.Tie), f.Process, f.Group, f.Host, Caveats(f))
 		case f.Tie != "" && f.Place.Goroutine != frames[i-1].Place.Goroutine:
-			label("%s goroutine %d%s", f.Tie, f.Place.Goroutine, Caveats(f))
+			label("%s goroutine %d%s", heading(f.Tie), f.Place.Goroutine, Caveats(f))
 		}
 		if f.IsOwn() || i == 0 || withLibraries {
 			rows = append(rows, Row{Frame: i})

@@ -98,7 +98,7 @@ func (p *Printer) boundary(frames []api.Frame, i int) {
 	case sameGoroutine(frames[i-1], f):
 	case SameHop(frames[i-1], f):
 		// The stacks that an older lull stored have no ties.
-		p.line(faint.of("    ↑  %s goroutine %d%s", cmp.Or(f.Tie, api.StartedBy), f.Place.Goroutine, Caveats(f)))
+		p.line(faint.of("    ↑  %s goroutine %d%s", heading(cmp.Or(f.Tie, api.StartedBy)), f.Place.Goroutine, Caveats(f)))
 	case f.Gap != "":
 		p.line()
 		if f.Tie == api.StartedBy && !frames[i-1].Unproven {
@@ -106,8 +106,22 @@ func (p *Printer) boundary(frames []api.Frame, i int) {
 		}
 	default:
 		p.line()
-		p.line(slices.Concat([]span{faint.of("%s ", cmp.Or(f.Tie, api.CalledBy))}, where(f), []span{faint.of("%s", Caveats(f))})...)
+		p.line(slices.Concat([]span{faint.of("%s ", heading(f.Tie))}, where(f), []span{faint.of("%s", Caveats(f))})...)
 	}
+}
+
+// heading begins the line above the frames that a tie leads to. Of a message or a job it says only
+// that the work below was done while handling it, since that work may be on others' data too.
+func heading(tie api.Tie) string {
+	switch tie {
+	case api.SentBy, api.SentEarlier:
+		return "while handling a message " + string(tie)
+	case api.ProposedBy:
+		return "while handling an entry " + string(tie)
+	case api.HandedOver:
+		return "while handling a job " + string(tie)
+	}
+	return string(cmp.Or(tie, api.CalledBy))
 }
 
 // Caveats end the heading of frames that made their call through a proxy, may be another request's, or may have moved on.

@@ -114,7 +114,7 @@ type LullG struct {
 	Sheltered uint16
 	// Acting is set while it runs a handler for Serving, whose server called that on another goroutine.
 	Acting bool
-	// Jobs has LullGotJob and LullHasJob, so that most uses of a channel need not touch the record.
+	// Jobs has LullGotJob and LullHasJob, so that most uses of a channel need not touch the record. It also has LullInTurn.
 	Jobs uint8
 	// Record is nil for a system stack.
 	Record *LullRecord
@@ -212,10 +212,12 @@ type LullMadeError struct {
 	Returns [8]uintptr
 }
 
-// Bits of LullG.Jobs. Each says that two fields of the record count.
+// Bits of LullG.Jobs. Each of the first two says that two fields of the record count.
 const (
 	LullGotJob = 1 << iota
 	LullHasJob
+	// LullInTurn says that the goroutine handles a message, with a token or without, or was started while one was handled.
+	LullInTurn
 )
 
 // LullMethod is what a gRPC server has registered for a method.

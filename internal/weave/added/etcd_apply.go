@@ -17,7 +17,7 @@ func LullPropose(ctx sync.LullContext, id uint64) (outer sync.LullCall) {
 }
 
 // lullApply makes this goroutine the handler of a request, which has one id or the other. Its result is for lullResume.
-func lullApply(id, idInHeader uint64) (before *sync.LullInbound) {
+func lullApply(id, idInHeader uint64) (before sync.LullWork) {
 	before = sync.Lull.Work()
 	if id == 0 {
 		id = idInHeader
@@ -26,4 +26,4 @@ func lullApply(id, idInHeader uint64) (before *sync.LullInbound) {
 	return before
 }
 
-func lullResume(before *sync.LullInbound) { sync.Lull.Resume(before) }
+func lullResume(before sync.LullWork) { sync.Lull.Resume(before) }

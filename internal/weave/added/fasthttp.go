@@ -65,14 +65,8 @@ func (c lullCaller) acquireRequest() *Request {
 	return AcquireRequest()
 }
 
-// lullAnswer leaves an error to serve if later code may replace it. On any other goroutine, a timeout may.
-func lullAnswer(code int, text string) {
-	if runtime.LullIsHandler() && code >= StatusInternalServerError && runtime.LullAwaitsErrors() && runtime.LullIsLastAnswer() {
-		runtime.LullAnswerHTTP(code, text)
-	} else {
-		runtime.LullComplain(code, text)
-	}
-}
+// lullComplain only notes an error, since later code may replace it. Package fasthttp sends nothing until serve has returned.
+func lullComplain(code int, text string) { runtime.LullComplain(code, text) }
 
 // lullPick reads the header as it came, since visiting its fields would parse the cookies and so change it.
 func lullPick(in *lullInbound, h *RequestHeader) *lullInbound {
@@ -94,7 +88,7 @@ func lullIsKey(key interface{}) bool { return key == runtime.LullKey{} }
 
 // lullRequest is nil for a goroutine that the request did not start. The server uses a context again, for another request.
 func (ctx *RequestCtx) lullRequest() *lullInbound {
-	if in := (runtime.LullMessages{}).Work(); in == ctx.lull {
+	if in := (runtime.LullMessages{}).Work().Serving; in == ctx.lull {
 		return in
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 	"sync"
 )
 
-func lullResume(before *sync.LullInbound) { sync.Lull.Resume(before) }
+func lullResume(before sync.LullWork) { sync.Lull.Resume(before) }
 
 // LullMessage returns what the message came with.
 func (m *Msg) LullMessage() *sync.LullMessage {

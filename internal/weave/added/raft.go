@@ -37,7 +37,7 @@ func (f *logFuture) lullAppend() {
 	}
 }
 
-func lullResume(before *sync.LullInbound) { sync.Lull.Resume(before) }
+func lullResume(before sync.LullWork) { sync.Lull.Resume(before) }
 
 // lullMachine calls a state machine, as the handler of the entry that it applies.
 type lullMachine struct{ FSM }

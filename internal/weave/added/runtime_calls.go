@@ -41,7 +41,7 @@ func lullClaim(gp *g, named *LullInbound) (in *LullInbound, proven bool) {
 	case r.Handler || gp.lull.Acting:
 		// A handler may do others' work, as the leader of a group commit does. Or it may only have kept a context.
 		return gp.lull.Serving, named == nil || named == gp.lull.Serving || !lullIsServed(named)
-	case named == nil:
+	case named == nil, gp.lull.Jobs&LullInTurn != 0 && !lullIsServed(named): // a consumer may have kept the context of an ended request
 		return gp.lull.Serving, false
 	case r.Named != named.ID:
 		if r.Named != 0 {

@@ -138,14 +138,14 @@ func lullEndJobFromAny(first *scase, sends, receives int) {
 	}
 }
 
-// These are for the program's own code. See package keep.
+// These are for the program's own code. See package turns.
 
 // lullBeginJob says that this turn of a loop is for the value just received. Another loop inside a job leaves that job as it is.
 //
 //go:linkname lullBeginJob
 //go:nosplit
 func lullBeginJob(loop uint32) {
-	if getg().lull.Jobs != 0 {
+	if getg().lull.Jobs&(LullGotJob|LullHasJob) != 0 {
 		lullTakeJob(loop)
 	}
 }
@@ -165,12 +165,13 @@ func lullLeaveJob(loop uint32) int {
 func lullTakeJob(loop uint32) {
 	gp := getg()
 	r := lullPrivateOf(gp)
-	if lullLeaveJob(loop); gp.lull.Jobs != LullGotJob {
+	if lullLeaveJob(loop); gp.lull.Jobs&(LullGotJob|LullHasJob) != LullGotJob {
 		return
 	}
-	gp.lull.Jobs = 0
+	gp.lull.Jobs &^= LullGotJob
 	if lullWantsJobs() && !r.Handler && !gp.lull.Acting {
-		gp.lull.Jobs, r.Job, r.JobFrom, r.jobLoop = LullHasJob, r.Got, r.GotFrom, loop
+		gp.lull.Jobs |= LullHasJob
+		r.Job, r.JobFrom, r.jobLoop = r.Got, r.GotFrom, loop
 		r.Turn++
 	}
 }
@@ -178,7 +179,7 @@ func lullTakeJob(loop uint32) {
 //go:linkname lullEndJob
 func lullEndJob() {
 	if gp := getg(); gp.lull.Jobs&LullHasJob != 0 {
-		gp.lull.Jobs = 0
+		gp.lull.Jobs &^= LullGotJob | LullHasJob
 		gp.lull.Record.Turn++
 	}
 }

@@ -49,10 +49,6 @@ type lullPrivate struct {
 	sendsFor *LullInbound
 	// sender is an address in the code of that function.
 	sender uintptr
-	// flush is for the messages of a batch.
-	flush lullFlush
-	// laterAnswers is for fasthttp.
-	laterAnswers lullLaterAnswers
 	// complaint is from a goroutine that runs the handler in its place.
 	complaint atomic.Pointer[lullComplaint]
 }
@@ -74,7 +70,7 @@ func lullStart(child, parent *g) {
 	if c.Sheltered = min(p.Sheltered, 1); p.Sheltered != 0 || p.Record == nil || !LullActive() {
 		return
 	}
-	c.Serving, c.Tag = p.Serving, p.Tag
+	c.Serving, c.Tag, c.Jobs = p.Serving, p.Tag, p.Jobs&LullInTurn
 	if in := c.Serving; in != nil && in.Handler == uintptr(unsafe.Pointer(child)) {
 		lullPrivateOf(child).endedTurn = uint32(in.ID)
 	}
@@ -103,6 +99,7 @@ func lullMoveOn(gp *g) {
 func lullExit(gp *g) {
 	// One that was sheltered all its life has left nothing in its record, which is out of cache.
 	if gp.lull.Sheltered == 1 && gp.lull.Serving == nil && gp.lullCarried == nil {
+		gp.lull.Jobs = 0
 		return
 	}
 	lullMoveOn(gp)

@@ -66,7 +66,6 @@ func (m LullMessages) note(ctx LullContext, anyRequest bool) (call LullCall) {
 		return call
 	}
 	in, proven := lullClaim(gp, lullNamedFor(gp, ctx))
-	proven = proven && !lullPrivateOf(gp).flush.doubts(in)
 	call = LullCall{Serving: in, LullCallTraits: LullCallTraits{Step: lullStepOf(gp, in, proven), Proven: proven}}
 	if !anyRequest && !call.IsFollowed() {
 		return LullCall{}
@@ -280,7 +279,11 @@ func (r *LullReceipt) Message(isRequest bool) *LullMessage {
 
 // Take makes this goroutine the message's handler, until it resumes the work that it had before.
 func (m *LullMessage) Take() {
-	if m != nil && (m != &lullUnmarked || getg().lull.Serving != nil) {
+	switch state := &getg().lull; {
+	case m == nil:
+	case m == &lullUnmarked && state.Serving == nil:
+		state.Jobs |= LullInTurn
+	default:
 		lullTake(m)
 	}
 }
@@ -302,8 +305,10 @@ func lullTake(m *LullMessage) {
 	gp := getg()
 	r, before := gp.lull.Record, gp.lull.Serving
 	hadMessage := before != nil && before.ID&LullTaken != 0
-	switch {
-	case (r.Handler || gp.lull.Acting) && !hadMessage: // a server's handler stays with its own request
+	if (r.Handler || gp.lull.Acting) && !hadMessage { // a server's handler stays with its own request
+		return
+	}
+	switch gp.lull.Jobs |= LullInTurn; {
 	case hadMessage && r.Handler && m.isAlike(before):
 	case m == &lullUnmarked && hadMessage:
 		lullTurnTo(gp, nil)
@@ -321,16 +326,25 @@ func lullTake(m *LullMessage) {
 	}
 }
 
+// A LullWork is what a goroutine is doing.
+type LullWork struct {
+	Serving *LullInbound
+	inTurn  bool
+}
+
 // Work returns what Resume needs.
-func (LullMessages) Work() *LullInbound { return lullWork() }
+func (LullMessages) Work() LullWork { return lullWork() }
 
 // Resume ends the work on any message that was taken since Work.
-func (LullMessages) Resume(before *LullInbound) { lullResume(before) }
+func (LullMessages) Resume(before LullWork) { lullResume(before) }
 
-// These are for the program's own code. See package keep.
+// These are for the program's own code. See package turns.
 
 //go:linkname lullWork
-func lullWork() *LullInbound { return getg().lull.Serving }
+func lullWork() LullWork {
+	state := &getg().lull
+	return LullWork{state.Serving, state.Jobs&LullInTurn != 0}
+}
 
 // lullTook marks the place for a breakpoint on a function that takes its message as it begins.
 //
@@ -360,8 +374,11 @@ func lullDrop() {
 }
 
 //go:linkname lullResume
-func lullResume(before *LullInbound) {
-	gp := getg()
+func lullResume(work LullWork) {
+	gp, before := getg(), work.Serving
+	if gp.lull.Jobs &^= LullInTurn; work.inTurn {
+		gp.lull.Jobs |= LullInTurn
+	}
 	if gp.lull.Serving == before {
 		return
 	}
@@ -372,18 +389,6 @@ func lullResume(before *LullInbound) {
 	}
 	LullHold(nil)
 	lullReturnTo(gp, before)
-}
-
-// lullLeaveFetcher is lullResume for a function that may hand another message's data to its caller, which then works for neither.
-//
-//go:linkname lullLeaveFetcher
-func lullLeaveFetcher(before *LullInbound) {
-	if lullWork() == before {
-		return
-	}
-	if lullResume(before); lullWork() == before { // a panic puts that off
-		lullDrop()
-	}
 }
 
 func lullReturnTo(gp *g, before *LullInbound) {

@@ -2,7 +2,7 @@
 
 package runtime
 
-// Some libraries send a message with no context. The program's function that calls them may have one. See package keep.
+// Some libraries send a message with no context. The program's function that calls them may have one. See package turns.
 
 import (
 	"internal/runtime/sys"

@@ -12,7 +12,7 @@ var Lull runtime.LullMessages
 type (
 	LullCall    = runtime.LullCall
 	LullContext = runtime.LullContext
-	LullInbound = runtime.LullInbound
+	LullWork    = runtime.LullWork
 	LullMessage = runtime.LullMessage
 	LullReceipt = runtime.LullReceipt
 	LullSending = runtime.LullSending

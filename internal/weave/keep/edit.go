@@ -14,8 +14,6 @@ import (
 type editor struct {
 	Package
 	*costs
-	stores         stores
-	batches        map[cell]bool
 	edits          []Edit
 	added          int // variables
 	isGenerated    bool

@@ -31,6 +31,9 @@ type Package struct {
 	SharesLoopVariables map[*ast.File]bool
 	// BarsLineDirectives is true of a file in which the edits may have none.
 	BarsLineDirectives map[*ast.File]bool
+	// Around, if not nil, adds edits of another kind to each file, so that the package's types are checked only once.
+	// Where edits share a place, the early ones go before this package's, and the late ones after them.
+	Around func(File) (early, late []Edit)
 }
 
 // An Edit puts text in place of some bytes, which are usually none.
@@ -52,7 +55,7 @@ import lullUnsafe "unsafe"
 
 //go:linkname lullCycles runtime.lullCycles
 var lullCycles lullUnsafe.Pointer
-` + messageSupport + jobSupport
+`
 
 // Edits returns those of each file, in the order in which those at one place must be made. An
 // edited file imports the runtime.
@@ -63,12 +66,11 @@ func Edits(p Package) (edits map[*ast.File][]Edit, err error) {
 	shards, from := split(p.Files), readImports(p)
 	eachShard(shards, func(s *shard) { s.check(p, from) })
 	var mu sync.Mutex // guards edits
-	edits, functions, stores := map[*ast.File][]Edit{}, indexFunctions(shards), findStores(p.Path, shards)
-	batches := findBatches(shards)
+	edits, functions := map[*ast.File][]Edit{}, indexFunctions(shards)
 	eachShard(shards, func(s *shard) {
 		costs := &costs{s.Info, functions, map[*ast.FuncDecl]int{}, map[*ast.FuncDecl]bool{}}
 		for _, file := range s.files {
-			made := editFile(p, costs, stores, batches, file)
+			made := editFile(p, costs, file)
 			mu.Lock()
 			edits[file] = made
 			mu.Unlock()
@@ -80,10 +82,10 @@ func Edits(p Package) (edits map[*ast.File][]Edit, err error) {
 	return edits, err
 }
 
-func editFile(p Package, costs *costs, stores stores, batches map[cell]bool, file *ast.File) []Edit {
-	e := &editor{Package: p, costs: costs, stores: stores, batches: batches, isGenerated: ast.IsGenerated(file), barsDirectives: p.BarsLineDirectives[file]}
+func editFile(p Package, costs *costs, file *ast.File) []Edit {
+	e := &editor{Package: p, costs: costs, isGenerated: ast.IsGenerated(file), barsDirectives: p.BarsLineDirectives[file]}
 	for _, decl := range file.Decls {
-		if fn, ok := decl.(*ast.FuncDecl); !ok || fn.Body != nil && !hasPragma(fn) {
+		if fn, ok := decl.(*ast.FuncDecl); !ok || MayEdit(fn) {
 			e.declaration(survey(decl, costs.Info, p.SharesLoopVariables[file]), file.Name.Name == "main")
 		}
 	}
@@ -91,5 +93,5 @@ func editFile(p Package, costs *costs, stores stores, batches map[cell]bool, fil
 		// A tool that prints the file again would spread a group of imports over several lines, and Orchestrion then miscounts the rest.
 		e.edits = append(e.edits, Edit{At: file.Name.End(), Text: `; import lullRuntime "runtime"; import lullUnsafe "unsafe"`})
 	}
-	return e.withMessages(file, e.edits)
+	return e.withOthers(file)
 }

@@ -53,7 +53,7 @@ func addressOf(service, way string) string {
 // ends has a channel for each request that the door waits for, by id.
 var ends sync.Map
 
-// door takes a request from outside. It answers once the last hop has had the job, whatever queues lie between.
+// door takes a request from outside. It answers once the last hop has had the job, whatever queues lie between, unless it is told not to wait.
 func door(w http.ResponseWriter, r *http.Request) {
 	job := r.FormValue("job")
 	id, _, _ := strings.Cut(job, "/")
@@ -62,6 +62,9 @@ func door(w http.ResponseWriter, r *http.Request) {
 	defer noteEnd(id)
 	if err := forward(withTrace(r.Context(), r.Header.Get), job); err != nil {
 		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	if r.Header.Get("Answer") == "once sent" {
 		return
 	}
 	select {

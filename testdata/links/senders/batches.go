@@ -1,10 +1,9 @@
 package main
 
-// Batches that have a colleague's item, which the tagged request then flushes.
+// Batches that have a colleague's item, which the tagged request then flushes. What is sent while it is handled has its tag.
 
 import (
 	"context"
-	"fmt"
 	"sync"
 
 	"github.com/nats-io/nats.go"
@@ -129,16 +128,21 @@ func showBatches(ctx context.Context, receive func() any) {
 
 	apart(func() { shared.add(theirs) })
 	shared.flush()
-	fmt.Println("timed-batch-has-no-tag", !hasTag(receive()))
+	show("timed-batch", receive())
 
 	apart(func() { elsewhere.Swap(theirs) })
 	publishFirst(elsewhere.Swap(nil))
-	fmt.Println("returned-batch-has-no-tag", !hasTag(receive()))
+	show("returned-batch", receive())
 
 	backlog := make(chan []byte, 1)
 	apart(func() { backlog <- theirs })
 	publishData(<-backlog)
-	fmt.Println("channel-batch-has-no-tag", !hasTag(receive()))
+	show("channel-batch", receive())
+
+	keep(nil)
+	apart(func() { publishFirst(pending) })
+	pending = nil
+	show("flushed-by-nobody", receive())
 }
 
 // consume gives a handler the data of one tagged message, after some other work.

@@ -1,10 +1,9 @@
 package main
 
-// Consumers that keep the context of the tagged request which started them, and get a message of nobody's once that has ended.
+// Consumers that keep the context of a tagged request, and get a message of nobody's once that has ended.
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 
@@ -60,12 +59,67 @@ func showStartedConsumers(receive func() any) {
 			}
 		}
 	}))
-	fmt.Println("started-child-has-no-tag", !hasTag(inLoop(func(ctx context.Context, messages chan *nats.Msg) {
-		for m := range messages {
-			data := m.Data
-			go func() { check(passOn(ctx, data)) }()
+	show("started-child", inLoop(passOnApart))
+}
+
+func passOnApart(ctx context.Context, messages chan *nats.Msg) {
+	for m := range messages {
+		data := m.Data
+		go func() { check(passOn(ctx, data)) }()
+	}
+}
+
+// strangers runs code on goroutines that no request has started.
+var strangers = make(chan func())
+
+func init() {
+	go func() {
+		for code := range strangers {
+			go code()
 		}
-	})))
+	}()
+}
+
+// showGivenContexts has consumers that no request started. The last has the context of one that is still being served.
+func showGivenContexts(served context.Context, receive func() any) {
+	var ended context.Context
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { ended = context.WithoutCancel(r.Context()) }))
+	callTagged(server.URL)
+	server.Close()
+	run := func(way string, subscribe func() *nats.Subscription) {
+		started := make(chan *nats.Subscription)
+		strangers <- func() { started <- subscribe() }
+		subscription := <-started
+		apart(func() { check(conn.Publish(unowned, nil)) })
+		show(way, receive())
+		check(subscription.Unsubscribe())
+	}
+	inLoop := func(way string, ctx context.Context, consume func(context.Context, chan *nats.Msg)) {
+		run(way, func() *nats.Subscription {
+			messages := make(chan *nats.Msg, 1)
+			go consume(ctx, messages)
+			return must(conn.ChanSubscribe(unowned, messages))
+		})
+	}
+	passOnEach := func(ctx context.Context, messages chan *nats.Msg) {
+		for m := range messages {
+			check(passOn(ctx, m.Data))
+		}
+	}
+	inLoop("given-loop", ended, passOnEach)
+	inLoop("given-child", ended, passOnApart)
+	run("given-callback", func() *nats.Subscription {
+		return must(conn.Subscribe(unowned, func(m *nats.Msg) { check(passOn(ended, m.Data)) }))
+	})
+	inLoop("given-for-itself", ended, func(ctx context.Context, messages chan *nats.Msg) {
+		for m := range messages {
+			if len(m.Data) == 0 {
+				break
+			}
+		}
+		check(publish(ctx))
+	})
+	inLoop("given-served", served, passOnEach)
 }
 
 func passOn(ctx context.Context, data []byte) error {

@@ -42,7 +42,9 @@ func useNATS(ctx context.Context, url string) {
 		check(<-sent)
 	}
 	showBatches(ctx, receive)
+	showKept(receive)
 	showStartedConsumers(receive)
+	showGivenContexts(ctx, receive)
 	showAllocations(ctx)
 	showQuestions(ctx)
 	showStoredNotice(ctx)

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
 	"io"
+	"log"
 	"net/http"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -40,6 +43,13 @@ func startEntries() {
 		awaited <- struct{}{}
 		check((<-futures).Error())
 	})
+	kept, passed := make(chan context.Context, 1), make(chan struct{})
+	on("/keep-context", func(r *http.Request) { kept <- context.WithoutCancel(r.Context()) })
+	on("/kept-context", func(*http.Request) {
+		check(node.Apply(nil, 0).Error())
+		<-passed
+	})
+	go func() { consumeWithContext(<-kept, passed) }()
 	for path, consume := range map[string]func(done chan struct{}){"/in-head": consumeInHead, "/turn": consumeOneTurn, "/looked-up": consumeAndLookUp, "/reused": consumeAndEnd} {
 		begun, done := make(chan struct{}), make(chan struct{})
 		go func() {
@@ -65,6 +75,21 @@ func consumeInHead(done chan struct{}) {
 		}
 	}
 }
+
+// consumeWithContext passes a line with a request's context: twice for another's entry, and then for no entry.
+func consumeWithContext(ctx context.Context, done chan struct{}) {
+	for _, entry := range []*raft.Log{<-applied} {
+		var child sync.WaitGroup
+		withContext(ctx, "turn-"+entry.Type.String())
+		child.Go(func() { withContext(ctx, "child") })
+		child.Wait()
+	}
+	withContext(ctx, "afterwards")
+	close(done)
+}
+
+//go:noinline
+func withContext(ctx context.Context, name string) { log.Print(name, ctx.Err()) }
 
 func consumeAndEnd(done chan struct{}) {
 	entry, _ := next()

@@ -32,9 +32,15 @@ let isArrowDown = false;
 addEventListener("keydown", ({ key }) => { isArrowDown = /^Arrow/.test(key); });
 addEventListener("keyup", () => { isArrowDown = false; });
 
+/** What was being handled, by the tie that leads to its sender. */
+const handled = new Map([["sent by", "a message"], ["sent earlier by", "a message"], ["proposed by", "an entry"], ["handed over by", "a job"]]);
+
+/** @param {string} [tie] */
+const heading = (tie = "called by") => handled.has(tie) ? `while handling ${handled.get(tie)} ${tie}` : tie;
+
 /** @param {Frame} frame @param {boolean} isFirst */
 const hopHeading = (frame, isFirst) => el("p", "hop",
-  !isFirst && el("span", "faint", `${frame.tie ?? "called by"} `), el("b", "service", frame.process),
+  !isFirst && el("span", "faint", `${heading(frame.tie)} `), el("b", "service", frame.process),
   el("span", "faint", ` ${frame.group} on ${frame.host}`, frame.forwarded && ", through a proxy", frame.unproven && " (not proven to be this request)",
     (frame.tie === "for the request of" || frame.tie === "handed over by") && ", which is now at"));
 

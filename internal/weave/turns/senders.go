@@ -1,4 +1,4 @@
-package keep
+package turns
 
 // Some libraries send a message with no context. These edits give the runtime the context of the function that calls them.
 
@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"lull.example/lull/internal/weave/keep"
 )
 
 // senderSupport is the part of Support that these edits need.
@@ -40,29 +42,29 @@ func maySend(method *types.Func) bool {
 }
 
 // sender edits a function that has one context among its arguments.
-func (m *messageEditor) sender(head ast.Node, signature *ast.FuncType, body *ast.BlockStmt) {
-	contexts := m.contextsOf(signature)
-	if len(contexts) != 1 || m.mayServeOthers(body, contexts[0]) {
+func (e *editor) sender(head ast.Node, signature *ast.FuncType, body *ast.BlockStmt) {
+	contexts := e.contextsOf(signature)
+	if len(contexts) != 1 || e.mayServeOthers(body, contexts[0]) {
 		return
 	}
-	edits := len(m.late)
+	edits := len(e.late)
 	eachStatement(body, func(stmt ast.Stmt) {
-		if !is[*ast.CaseClause](stmt) && !is[*ast.CommClause](stmt) && m.sends(stmt) {
-			m.late = append(m.late, Edit{At: stmt.Pos(), Text: "lullSendFor(" + contexts[0] + "); "})
+		if !is[*ast.CaseClause](stmt) && !is[*ast.CommClause](stmt) && e.sends(stmt) {
+			e.late = append(e.late, keep.Edit{At: stmt.Pos(), Text: "lullSendFor(" + contexts[0] + "); "})
 			if is[*ast.DeferStmt](stmt) { // the context may be another by the time that it runs
-				m.late = append(m.late, Edit{At: stmt.End(), Text: "; defer lullSendFor(" + contexts[0] + ")"})
+				e.late = append(e.late, keep.Edit{At: stmt.End(), Text: "; defer lullSendFor(" + contexts[0] + ")"})
 			}
 		}
 	})
-	if len(m.late) > edits {
-		m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, "defer lullLeaveSender(lullEnterSender()); ")})
+	if len(e.late) > edits {
+		e.early = append(e.early, keep.Edit{At: body.Lbrace + 1, Text: e.OnLineOf(head, body.Lbrace+1, "defer lullLeaveSender(lullEnterSender()); ")})
 	}
 }
 
-func (m *messageEditor) contextsOf(signature *ast.FuncType) (contexts []string) {
+func (e *editor) contextsOf(signature *ast.FuncType) (contexts []string) {
 	for _, field := range signature.Params.List {
 		for _, name := range field.Names {
-			if name.Name != "_" && isContext(m.Defs[name]) {
+			if name.Name != "_" && isContext(e.Defs[name]) {
 				contexts = append(contexts, name.Name)
 			}
 		}
@@ -71,18 +73,18 @@ func (m *messageEditor) contextsOf(signature *ast.FuncType) (contexts []string) 
 }
 
 func isContext(v types.Object) bool {
-	return v != nil && isKnown(v.Type()) && types.TypeString(v.Type(), nil) == "context.Context"
+	return v != nil && keep.IsKnown(v.Type()) && types.TypeString(v.Type(), nil) == "context.Context"
 }
 
 // mayServeOthers reports whether a function may be a worker's loop, whose context is only that of its
 // starter. It is also true where the edits would not compile: at a label, or if the name gets another type.
-func (m *messageEditor) mayServeOthers(body *ast.BlockStmt, context string) bool {
+func (e *editor) mayServeOthers(body *ast.BlockStmt, context string) bool {
 	return slices.ContainsFunc(slices.Collect(ast.Preorder(body)), func(node ast.Node) bool {
 		switch node := node.(type) {
 		case *ast.RangeStmt:
-			return !isKnown(m.TypeOf(node.X)) || !is[*types.Slice](m.TypeOf(node.X).Underlying())
+			return !keep.IsKnown(e.TypeOf(node.X)) || !is[*types.Slice](e.TypeOf(node.X).Underlying())
 		case *ast.Ident:
-			v, isDeclared := m.Defs[node]
+			v, isDeclared := e.Defs[node]
 			return isDeclared && node.Name == context && !isContext(v)
 		}
 		return is[*ast.ForStmt](node) || is[*ast.LabeledStmt](node)
@@ -90,11 +92,11 @@ func (m *messageEditor) mayServeOthers(body *ast.BlockStmt, context string) bool
 }
 
 // sends reports whether a statement calls such a method outside its blocks.
-func (m *messageEditor) sends(stmt ast.Stmt) (found bool) {
+func (e *editor) sends(stmt ast.Stmt) (found bool) {
 	var visit func(ast.Node) bool
 	visit = func(node ast.Node) bool {
 		if name, ok := node.(*ast.Ident); ok {
-			method, ok := m.Uses[name].(*types.Func)
+			method, ok := e.Uses[name].(*types.Func)
 			found = found || ok && maySend(method)
 		}
 		return inHead(node, visit)
