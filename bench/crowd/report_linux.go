@@ -6,12 +6,16 @@ import (
 	"io"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"text/tabwriter"
 	"time"
 
 	"lull.example/lull/internal/fleettest"
 )
+
+// figures are left out of a note, so that notes of one kind are counted together.
+var figures = regexp.MustCompile(`[0-9.]*[0-9]`)
 
 // print has no verdict for a fleet on other machines, or for a run that was interrupted.
 func (r *result) print(out io.Writer, verdict *fleettest.Verdict) {
@@ -72,7 +76,7 @@ func (r *result) printAttempts(w io.Writer, prefix string, attempts []attempt) {
 		case a.flaw != nil:
 			flaws[a.flaw.Error()]++
 		case !isStored || stored.Hit.Note != "":
-			flaws[cmp.Or(stored.Hit.Note, "it was read, but not stored")]++
+			flaws[figures.ReplaceAllString(cmp.Or(stored.Hit.Note, "it was read, but not stored"), "N")]++
 		default:
 			whole++
 			if len(a.resent) == 0 {
