@@ -26,7 +26,7 @@ const (
 )
 
 // MayBeFreed is a hit's Warning, and the reason for passes that were taken for no hits with the same doubt.
-const MayBeFreed = "the condition tested memory that may have been freed, since its function was done with the pointer and the collector has run"
+const MayBeFreed = "the condition tested memory that may have been freed, since its function was done with the pointer"
 
 // NoKnownOwner is the reason for passes that a breakpoint for some requests could not trace to any request.
 const NoKnownOwner = "their goroutine runs no handler, and no variable on that line has a request's context"

@@ -180,9 +180,10 @@ func (c *ownCompile) write() ([]string, error) {
 	return slices.Concat(command, []string{flags, support}, files), os.WriteFile(support, []byte("package "+edited.tree.Name.Name+keep.Support+turns.Support), 0o666)
 }
 
-// keepHooks record what can make a pointer stale once its function is done with it.
+// keepHooks record what can make a pointer stale once its function is done with it, and keep its object while a condition needs that.
 var keepHooks = []hook{
 	{in: "setGCPhase", at: entry, code: "if $0 == _GCmark { lullCycles++ }"},
 	{in: "g", at: lastField, code: "lullLeft lullStacks"},
 	{in: "copystack", at: entry, code: "$0.lullLeft.note($0.stack)"},
+	{in: "scanframeworker", at: entry, code: "if lullKeepsFrame($0) { $1.conservative = true }"},
 }

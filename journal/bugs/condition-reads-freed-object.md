@@ -2,7 +2,7 @@
 
 Found by a model while it fixed [condition-reads-old-stack](condition-reads-old-stack.md).
 
-**How it shows.** A condition follows a pointer after its function's last use of it. If a collection has freed the object and its place has been filled again, the condition tests
+**How it showed.** A condition follows a pointer after its function's last use of it. If a collection has freed the object and its place has been filled again, the condition tests
 the new contents, where `print` would say `no longer in use`. Likewise a pointer into a stack that has moved is still followed as it is in a plain build, and in the part of
 a condition that a reader tests.
 
@@ -19,18 +19,24 @@ So proofs after the fact are too seldom to be had.
 
 A second attempt kept such objects alive: a hook in `scanframeworker` had the collector scan the program's own frames conservatively, as it does a preempted one. The test below then passed.
 But `TestKeptVariablesKeepNoGarbage` failed: three buffers of 32 MiB that a plain build frees were kept, so the service would notice. It was not landed.
-What is left to try is to do that only in a function with such a condition, while it is armed. That needs a table that the agent writes into the runtime, and would help neither a plain build nor a frame whose object was freed before the breakpoint was set.
 
 A third attempt refused each such condition when it is set. That leaves no false hit, but of 701 conditions in six generated programs it refused 152, against 12. All 140 had had the right hits. It was not kept.
 
-**Fix: a label.** The verdict stands, so no hit is lost and hit counts stay in the process. When a breakpoint is set, the reader finds the condition's variables that have a pointer which the collector may have passed over.
-For those, the stub tests whether a collection has begun and ended since the variable's stamp; in a plain build, whether any has begun. If so, a hit gets a `warning`, and a miss is counted under the same reason.
-That covers the part that a reader tests too. The test is three loads, and conditions with no such pointer have none.
+**Fix, first part: keep the object while the condition is armed.** This is the second attempt, for one function and for a time. The runtime of a `lull build` has a table of 64 addresses.
+Package `trap` fills it with the sites whose conditions have such a pointer, whenever one is armed or disarmed. The collector scans the frames of those functions conservatively.
+Each entry names its breakpoint, so a restarted agent reads the table back. A flag in each trigger would have done too, but that changes the layout of the file that running services share with their agent.
 
-The label errs towards doubt. It does not ask whether a caller still holds the object, nor whether the condition ended before it reached the pointer. Comparing with nil, `len` and `cap` are not labelled.
-In a plain build, a pointer that leads to neither the present stack nor a span of objects is labelled too, since it may be into a stack that the goroutine has left. That misses an old stack that the heap has since given to objects, before the first collection.
+**Fix, second part: a label.** An object may have been freed before the breakpoint was set, and a plain build keeps nothing. The verdict stands, so no hit is lost and hit counts stay in the process. But a hit gets a `warning`, and a miss is counted under the same reason.
 
-**Tests.** `TestAConditionThatMayHaveReadAFreedObjectIsLabelled` and `TestAConditionThatMayHaveReadAnOldStackIsLabelled` in internal/reader/inspect.
-`TestAConditionDoesNotReadAFreedObject` wants no false hit at all, and is expected to fail.
+- In a plain build, every such pointer is labelled. At first it was only after a collection, or if it led to neither the present stack nor a span of objects. That missed a stack of 32 KiB or more, which goes back to the heap as soon as it is left, and soon holds objects.
+- In a `lull build`, it is labelled if a collection has begun and ended since the variable's stamp. The same old stack was missed there too, for variables that are not kept. So it is also labelled if it fits the mark of a stack whose memory is in use again, or if the goroutine has left a stack too large for a mark.
+- If that test does not fit in the stub beside the condition, every pass is labelled.
 
-**To avoid the label.** Put the condition on a line before the pointer's last use, or test a value that is not behind it.
+Comparing with nil, `len` and `cap` are not labelled.
+
+**Not built.** The label could go for frames that were kept all along, if the runtime noted each cycle in which it scanned a function's frames precisely. But a collection also shrinks stacks, and the marks hold only the last stack of each size. The label covers that too.
+
+**Cost.** While such a condition is armed, whatever its function's frames still point to lives until they return. More right hits have a warning. With nothing armed, the collector makes one more load for each frame; that was not timed. About 155 lines were added, and 35 removed.
+
+**Tests.** In internal/reader/inspect: `TestAConditionDoesNotReadAFreedObject`, `TestObjectsAreKeptOnlyWhileAConditionNeedsThem`, `TestAConditionOnAStackThatNowHoldsObjectsIsRightOrLabelled`,
+`TestAConditionThatMayHaveReadAFreedObjectIsLabelled` and `TestAConditionThatMayHaveReadAnOldStackIsLabelled`.

@@ -12,4 +12,4 @@ Handing such passes to a reader was considered. That would have made most condit
 **Test.** `TestAConditionFollowsASpentPointerIntoTheGrownStack` in internal/reader/inspect had no hits before.
 
 **Cost.** About thirty more of the stub's operations for each such pointer that a condition reads; not measured.
-What is left is in [condition-reads-freed-object](condition-reads-freed-object.md).
+The rest is in [condition-reads-freed-object](condition-reads-freed-object.md).

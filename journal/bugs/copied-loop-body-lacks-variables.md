@@ -15,7 +15,7 @@ A kept number or string whose address the source never takes is not hidden for a
 **Result.** Those 300 programs now have 0.94%, or 0.97% with the variables that are now counted as ones which a literal does not capture.
 Two runs from new seeds had 0.98% and 1.005%: 350 programs from 62000000, and 400 from 62001000. The second fails the test, so the limit is still missed on some seeds.
 
-**Left.** A copied body whose closure escapes still lacks those variables, since [it may be another call's](loop-body-shows-another-calls-variables.md). In any copied body, a condition on one that the body does not use is refused.
+**Left.** Unless `lull build` has recorded its owner, a copied body whose closure escapes still lacks those variables, since [it may be another call's](loop-body-shows-another-calls-variables.md). In any copied body, a condition on one that the body does not use is refused.
 The largest other groups are a struct that is not kept because [that would keep garbage](build-keeps-finished-buffers.md), and a named result on its function's first line.
 
 **Tests.** `TestALoopBodyHasTheVariablesAroundIt` and `TestAStoreThatMayBeMergedHidesNoPlainVariable` in internal/reader/inspect.

@@ -45,7 +45,11 @@ func (p *Process) Arm(b Breakpoint) error {
 		}
 		return err
 	}
-	return p.replace(b.ID, triggers)
+	if err := p.replace(b.ID, triggers); err != nil {
+		return err
+	}
+	p.keepFrames(b.ID, b.Places)
+	return nil
 }
 
 // Disarm removes a breakpoint, if it is armed. A thread that has already
@@ -66,6 +70,7 @@ func (p *Process) Disable(id uint32) error {
 	defer p.done()
 	p.arming.Lock()
 	defer p.arming.Unlock()
+	p.keepFrames(id, nil)
 	if err := p.replace(id, nil); !errors.Is(err, ErrExited) {
 		return err
 	}

@@ -96,6 +96,10 @@ func (p *Process) compile(f filter, place Place, bias uint64) (code []byte, err 
 		}
 		for _, request := range requests {
 			code, err = cond.Compile(f.around(place, request, verdict), bias, p.pluginBiases()...)
+			if errors.Is(err, cond.ErrTooComplex) && place.MayBeFreed != nil { // to doubt every pass takes no room
+				place.MayBeFreed = cond.Const(1)
+				code, err = cond.Compile(f.around(place, request, verdict), bias, p.pluginBiases()...)
+			}
 			if !errors.Is(err, cond.ErrTooComplex) {
 				return code, err
 			}

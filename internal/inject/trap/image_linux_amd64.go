@@ -25,6 +25,7 @@ type image struct {
 	gAt                    int64     // where a thread keeps its g, from its FS base
 	stepEntry              uint64    // token.StepFunction, or 0
 	ownTrap                uint64    // the trap that runtime.Breakpoint executes, or 0
+	keptSites              uint64    // runtime.lullKeptSites, or 0
 	syscall6               uint64    // through which Go code makes any system call
 	crosscall              uint64    // through which C calls Go, or 0
 	guarded                []guarded // in a static C library
@@ -78,6 +79,8 @@ func readImage(exe io.ReaderAt) (*image, error) {
 			goCode.Start = s.Value
 		} else if table.IsNamed(s, "runtime.etext") {
 			goCode.End = s.Value
+		} else if table.IsNamed(s, "runtime.lullKeptSites") {
+			img.keptSites = s.Value
 		}
 		if elf.ST_TYPE(s.Info) == elf.STT_TLS && table.IsNamed(s, "runtime.tlsg") {
 			img.gAt = threadOffset(f, s.Value)

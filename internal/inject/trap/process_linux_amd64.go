@@ -49,6 +49,7 @@ type Process struct {
 	image        *image             // only so that the cache keeps it; nil until an adopted process is armed
 	plugins      []*codeReader
 	losses       map[uint32]uint32 // see lossOf
+	kept         *keptSites        // nil until it is needed
 	lastFunction *function         // steps arm one function again and again
 
 	releasing sync.Mutex

@@ -56,25 +56,40 @@ func (s *scope) isSpent(b *binding, offset int64) bool {
 
 // inPresentStack returns a pointer as it is, unless it leads into a stack that the goroutine has left. A plain build has no record of those.
 func (s *scope) inPresentStack(pointer *cond.Expr) *cond.Expr {
-	layout, g := s.tables.layout, cond.Reg(cond.G)
-	left, isRecorded := s.tables.offsetIn("runtime.g", "lullLeft")
-	if !isRecorded {
+	if _, isRecorded := s.tables.offsetIn("runtime.g", "lullLeft"); !isRecorded {
 		return pointer
 	}
-	number := cond.Const
 	return cond.Let(pointer, func(p *cond.Expr) *cond.Expr {
-		top := wordCode(g, layout.G.StackHi)
-		moved := cond.Find(number(abi.LullStackSizes), func(i *cond.Expr) *cond.Expr {
-			size := cond.Shl(number(abi.LullSmallestStack), i)
-			return cond.Let(cond.Load(cond.Add(cond.Offset(g, left), cond.Add(i, i)), 2), func(mark *cond.Expr) *cond.Expr {
-				// A mark is the stack's start in steps of the smallest size, within 64 MiB, above a bit that is always set.
-				start := cond.Mul(cond.Shr(mark, number(1)), number(abi.LullSmallestStack))
-				fromBottom := cond.BitAnd(cond.Sub(p, start), number(abi.LullSmallestStack<<15-1))
-				return cond.If(cond.And(mark, cond.Less(fromBottom, size, false)), cond.Add(cond.Sub(top, size), fromBottom), number(0))
-			})
-		})
-		return cond.If(s.isInPlace(p), p, cond.Let(moved, func(moved *cond.Expr) *cond.Expr { return cond.If(moved, moved, p) }))
+		return cond.If(s.isInPlace(p), p, cond.Let(s.movedTo(p), func(moved *cond.Expr) *cond.Expr { return cond.If(moved, moved, p) }))
 	})
+}
+
+// movedTo is where a pointer would lead in the present stack, or zero unless it fits the mark of a stack that the goroutine has left.
+func (s *scope) movedTo(p *cond.Expr) *cond.Expr {
+	g, number := cond.Reg(cond.G), cond.Const
+	left, _ := s.tables.offsetIn("runtime.g", "lullLeft")
+	top := wordCode(g, s.tables.layout.G.StackHi)
+	return cond.Find(number(abi.LullStackSizes), func(i *cond.Expr) *cond.Expr {
+		size := cond.Shl(number(abi.LullSmallestStack), i)
+		return cond.Let(cond.Load(cond.Add(cond.Offset(g, left), cond.Add(i, i)), 2), func(mark *cond.Expr) *cond.Expr {
+			// A mark is the stack's start in steps of the smallest size, within 64 MiB, above a bit that is always set.
+			start := cond.Mul(cond.Shr(mark, number(1)), number(abi.LullSmallestStack))
+			fromBottom := cond.BitAnd(cond.Sub(p, start), number(abi.LullSmallestStack<<15-1))
+			return cond.If(cond.And(mark, cond.Less(fromBottom, size, false)), cond.Add(cond.Sub(top, size), fromBottom), number(0))
+		})
+	})
+}
+
+// mayBeLost is the stub's test of whether a pointer may lead into a stack that the goroutine has left, though inPresentStack
+// takes it as it is. That stack's memory may now hold objects or a later stack, or it may have been too large to get a mark.
+func (s *scope) mayBeLost(p *cond.Expr) *cond.Expr {
+	layout, g := s.tables.layout, cond.Reg(cond.G)
+	size := cond.Sub(wordCode(g, layout.G.StackHi), wordCode(g, layout.G.StackLo))
+	hasLeftUnmarked := cond.Less(cond.Const(abi.LullSmallestStack<<abi.LullStackSizes), size, false)
+	isReused := cond.Let(s.movedTo(p), func(moved *cond.Expr) *cond.Expr {
+		return cond.And(cond.And(moved, cond.Not(cond.Equal(moved, p))), s.isInPlace(p))
+	})
+	return cond.And(p, cond.Or(hasLeftUnmarked, isReused))
 }
 
 func wordCode(base *cond.Expr, offset uint64) *cond.Expr {

@@ -15,6 +15,7 @@ import (
 
 // A condition may follow a pointer that its function is done with, so the collector may have freed the object. Refusing such
 // passes loses true hits: see journal/bugs/condition-reads-freed-object.md. The verdict therefore stands, and is labelled.
+// A program from lull build keeps such objects while the condition is armed (see package trap), but one may have been freed before.
 
 // mayBeFreedCode returns the stub's test of whether a condition may have read freed memory, or nil if it never can.
 func (s *scope) mayBeFreedCode(condition string) (code *cond.Expr) {
@@ -29,7 +30,7 @@ func (s *scope) mayBeFreedCode(condition string) (code *cond.Expr) {
 		}
 		offsets := s.forgottenPointers(b)
 		if len(offsets) > 0 {
-			code = either(code, either(s.collectedSince(b), s.leftInOldStack(b, offsets)))
+			code = either(code, s.mayBeStale(b, offsets))
 		}
 	}
 	return code
@@ -90,39 +91,33 @@ func (s *scope) forgottenPointers(b *binding) (offsets []uint64) {
 	return offsets
 }
 
-// leftInOldStack is the stub's test of whether some of a variable's pointers lead into a stack that the goroutine has left.
-// It is nil if the build records those stacks, since inPresentStack then finds the object.
-func (s *scope) leftInOldStack(b *binding, offsets []uint64) (code *cond.Expr) {
+// mayBeStale is the stub's test of whether some of a variable's pointers may no longer lead to their objects. It is always
+// true in a plain build, which does not record the stacks that a goroutine has left, and for more pointers than the stub has room to test.
+func (s *scope) mayBeStale(b *binding, offsets []uint64) *cond.Expr {
 	const mostTested = 4
-	if _, isRecorded := s.tables.offsetIn("runtime.g", "lullLeft"); isRecorded {
-		return nil
-	}
-	if len(offsets) > mostTested {
+	cycles, phase := s.tables.table.Global("runtime.lullCycles"), s.tables.table.Global("runtime.gcphase")
+	if cycles == nil || phase == nil || len(offsets) > mostTested {
 		return cond.Const(1)
 	}
+	code := s.collectedSince(b, cycles.Addr, phase.Addr)
 	for _, offset := range offsets {
-		pointer, err := b.code(int64(offset), wordSize)
-		if err == nil {
-			code = either(code, cond.Let(pointer, func(p *cond.Expr) *cond.Expr { return cond.Not(s.isInPlace(p)) }))
+		if pointer, err := b.code(int64(offset), wordSize); err == nil {
+			code = cond.Or(code, cond.Let(pointer, s.mayBeLost))
 		}
 	}
 	return code
 }
 
 // collectedSince is the stub's test of whether a collection has both begun and ended since a variable was set. With no stamp, any counts.
-func (s *scope) collectedSince(b *binding) *cond.Expr {
+func (s *scope) collectedSince(b *binding, cycles, phase uint64) *cond.Expr {
 	counter := func(addr uint64) *cond.Expr { return cond.Load(cond.Global(addr-s.tables.exe.Bias), 4) }
-	cycles, phase := s.tables.table.Global("runtime.lullCycles"), s.tables.table.Global("runtime.gcphase")
-	if cycles == nil || phase == nil { // a plain build
-		return counter(s.tables.layout.Heap.Cycles)
-	}
-	begun := counter(cycles.Addr)
+	begun := counter(cycles)
 	if stamp := b.stamp(); stamp != nil {
 		before, err := stamp.code(0, 4)
 		if err == nil {
 			begun = cond.BitAnd(cond.Sub(begun, before), cond.Const(1<<32-1))
 		}
 	}
-	underWay := cond.If(counter(phase.Addr), cond.Const(1), cond.Const(0))
+	underWay := cond.If(counter(phase), cond.Const(1), cond.Const(0))
 	return cond.Less(underWay, begun, false)
 }

@@ -3,31 +3,10 @@ package inspect
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 
 	"lull.example/lull/internal/base/knownbug"
-	"lull.example/lull/internal/base/must"
-	"lull.example/lull/internal/inject/trap"
 )
-
-func TestAConditionDoesNotReadAFreedObject(t *testing.T) {
-	t.Parallel()
-	program := written("reused")
-	r := &trial{T: t, build: "default", dir: t.TempDir()}
-	must.Succeed(t, program.Write(r.dir))
-	r.compile()
-	x := r.start(t)
-	x.arm(trap.Record, fmt.Sprint("main.go:", 1+slices.Index(strings.Split(program.Files["main.go"], "\n"), "\tuse(1)")), "o.id != 1")
-	x.send()
-	var showed error
-	for hit, ok := x.next(); ok; hit, ok = x.next() {
-		showed = errors.New("o.id != 1 held for an order whose id was only ever 1")
-		equal(t, "the hit has its warning", hit.Marks&trap.Unsure != 0, true)
-	}
-	knownbug.Expect(t, "condition-reads-freed-object", showed)
-}
 
 func TestAConditionFindsAHugeKeyInALargeMap(t *testing.T) {
 	t.Parallel()

@@ -2,6 +2,8 @@ package inspect
 
 import (
 	"encoding/binary"
+	"go/types"
+	"math"
 	"slices"
 	"strings"
 
@@ -10,6 +12,7 @@ import (
 	"lull.example/lull/internal/reader/stack"
 	"lull.example/lull/internal/reader/symbols"
 	"lull.example/lull/internal/reader/variables"
+	"lull.example/lull/internal/token/abi"
 )
 
 // scope returns the scope of one of the unwound frames.
@@ -28,7 +31,7 @@ func (st *still) scope(depth int) *scope {
 	}
 	s := st.process.newScope(st.tables, frames...)
 	s.mem, s.still = st.mem, st
-	if st.id != 0 && st.owner.Addr == st.at.G {
+	if st.knowsGoroutine() {
 		s.lifetimes = &lifetimes{heap: heap{&st.layout.Heap, st.mem}, still: st, owner: st.owner}
 	}
 	return s
@@ -58,27 +61,19 @@ func (st *still) framesAroundLoop(depth int) (around []stack.Frame) {
 			calls++
 		}
 	}
+	isWhole := len(whole.Frames) <= MaxFrames // or a recursion may have the body's own call further up
 	for _, f := range candidates {
-		if isOwn := st.madeClosureOf(f, body); !isOwn && calls != 1 {
+		if !st.madeClosureOf(f, body) && (calls != 1 || !isWhole || !isAtLoop(f, body) || !st.hasClosureInFrame(f, body)) {
 			continue
-		} else if !isOwn && st.isForeign(body, f) {
-			return nil
 		}
 		if body, around = f, append(around, f); f.Func.Name == parent {
 			return around
 		}
 	}
-	if len(whole.Frames) > MaxFrames { // a recursion may have the body's own call further up
+	if !isWhole {
 		return nil
 	}
 	return st.framesAroundCopy(st.frames[depth], callers)
-}
-
-// isForeign reports whether a body is that of another goroutine's loop, given that a frame is not known to have made its closure.
-// Only unoptimised code keeps the closure's address, and only once it is past the loop's line.
-func (st *still) isForeign(body, f stack.Frame) bool {
-	hasAddress := body.Line != body.Func.DeclLine() && st.pointersNamed(body, ".closureptr") != nil
-	return !isAtLoop(f, body) || hasAddress && !st.hasClosureInFrame(f, body)
 }
 
 // hasClosureInFrame reports whether a body's closure cannot escape the code of a frame, so that it runs only below a frame of that code.
@@ -113,13 +108,33 @@ func mayBeWrittenIn(body, outer *symbols.Func) bool {
 
 // madeClosureOf reports whether a frame is known to be the one whose loop a body belongs to.
 func (st *still) madeClosureOf(f, body stack.Frame) bool {
-	if body.Inlined() {
-		return f.CFA == body.CFA
+	if body.Inlined() && f.CFA == body.CFA || st.isRecordedOwner(f, body) {
+		return true
 	}
 	return slices.ContainsFunc(st.pointersNamed(body, ".closureptr"), func(closure uint64) bool {
 		return f.SP <= closure && closure < f.CFA || slices.Contains(st.pointersNamed(f, "#yield"), closure)
 	})
 }
+
+// isRecordedOwner reports whether a frame is the one that lull build has had a body note as its loop's.
+func (st *still) isRecordedOwner(f, body stack.Frame) bool {
+	if !isAtLoop(f, body) || !st.knowsGoroutine() { // frames that are inlined in one function share their mark
+		return false
+	}
+	s := st.process.newScope(st.tables, body)
+	s.mem = st.mem
+	record := s.frames[0].added(abi.LullOwnerName, body.Func.DeclLine())
+	if record == nil { // a body that has only just been entered has it in its closure
+		if record = s.frames[0].added(abi.LullFrameName, math.MaxInt); record == nil || record.InClosure == 0 {
+			return false
+		}
+	}
+	mark, err := s.place(record, types.Typ[types.Uint64]).Uint()
+	return err == nil && mark == abi.LullFrameMark(uint64(st.owner.ID), st.owner.Stack.End-f.SP)
+}
+
+// knowsGoroutine reports whether st.owner describes the stack that the frames are on.
+func (st *still) knowsGoroutine() bool { return st.id != 0 && st.owner.Addr == st.at.G }
 
 // pointersNamed returns those of the compiler's own variables in a frame whose names have a prefix, where the DWARF puts them.
 func (st *still) pointersNamed(f stack.Frame, prefix string) (pointers []uint64) {

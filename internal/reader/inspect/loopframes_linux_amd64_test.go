@@ -1,11 +1,9 @@
 package inspect
 
 import (
-	"fmt"
 	"testing"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -22,9 +20,14 @@ func TestALoopBodyHasTheVariablesAroundIt(t *testing.T) {
 			{"nested", map[string]string{"outer": "22", "turn": "12"}},
 			{"called", map[string]string{"before": "6"}},
 			{"inlined", map[string]string{"before": "6"}},
+			{"relayed", map[string]string{"level": "0", "walked(3)": "3"}},
+			{"relayed", map[string]string{"level": "2"}},
+			{"relayed", map[string]string{"level": "4"}},
 		}
-		for _, want := range wanted {
-			x.arm(trap.Stop, markIn("loops", want.mark), "")
+		for i, want := range wanted {
+			if i == 0 || want.mark != wanted[i-1].mark {
+				x.arm(trap.Stop, markIn("loops", want.mark), "")
+			}
 		}
 		x.send()
 		for _, want := range wanted {
@@ -38,24 +41,19 @@ func TestALoopBodyHasTheVariablesAroundIt(t *testing.T) {
 	}
 }
 
-// checkOwnMember fails if the first member's loop body shows a variable of the second, which runs it.
-func checkOwnMember(t *testing.T, build, mark string) error {
-	x := startWritten(t, "loops", build)
-	got, err := x.Eval(x.frames(x.stopAt(markIn("loops", mark)))[0].Place, "own", api.Page{})
-	if err == nil && !got.Unavailable && got.Value != "2" {
-		return fmt.Errorf("%s, %s: own is %s, want 2 or a refusal", build, mark, got.Value)
-	}
-	return nil
-}
-
+// The first member's loop body is run by the second member, whose own call is then the only one on the stack.
 func TestALoopBodyLacksTheVariablesOfAnotherCallThatRunsIt(t *testing.T) {
 	t.Parallel()
-	must.Succeed(t, checkOwnMember(t, "default", "fromBody"))
-	must.Succeed(t, checkOwnMember(t, "debug-main", "fromBody"))
-	must.Succeed(t, checkOwnMember(t, "debug-main", "fromIterator"))
-}
-
-func TestAnOptimisedLoopBodyLacksTheVariablesOfAnotherIteratorsCall(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "loop-body-shows-another-calls-variables", checkOwnMember(t, "default", "fromIterator"))
+	for _, build := range []string{"default", "debug-main", "plain", "unoptimised"} {
+		r := &trial{T: t, build: build, dir: t.TempDir()}
+		must.Succeed(t, written("loops").Write(r.dir))
+		r.compile()
+		for _, mark := range []string{"fromBody", "fromIterator"} {
+			x := r.start(t)
+			got, err := x.Eval(x.frames(x.stopAt(markIn("loops", mark)))[0].Place, "own", api.Page{})
+			if err == nil && !got.Unavailable && got.Value != "2" {
+				t.Errorf("%s, %s: own is %s, want 2 or a refusal", build, mark, got.Value)
+			}
+		}
+	}
 }

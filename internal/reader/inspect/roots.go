@@ -94,7 +94,9 @@ func (f *rootFinder) inFunction(fn *symbols.Func) []image.Root {
 		if v.Name == abi.LullStampName {
 			v.Type = stamp
 		}
-		f.add(v.Type, v.Pieces)
+		if !abi.IsLoopRecord(v.Name) { // which only looks like a pointer
+			f.add(v.Type, v.Pieces)
+		}
 	}
 	return f.found
 }

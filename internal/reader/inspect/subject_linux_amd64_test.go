@@ -166,6 +166,8 @@ type subject struct {
 	seen  uint64
 	queue []trap.Hit
 	ids   uint32
+
+	trapFile string
 }
 
 func start(t testing.TB, how string, atExec ...func(*subject)) *subject {
@@ -185,7 +187,8 @@ func startProgram(t testing.TB, path, how string, atExec ...func(*subject)) *sub
 	x.page.Release(x.page.Mark(), runFreely) //nolint:errcheck // a failure shows as a subject that hangs
 	must.Succeed(t, tracee.Start(x.cmd, func(tr *tracee.Tracee) (err error) {
 		incarnation := token.NewIncarnation()
-		x.traps = must.Get(trap.Install(tr, filepath.Join(dir, "traps"), must.Get(x.page.Install(tr))))
+		x.trapFile = filepath.Join(dir, "traps")
+		x.traps = must.Get(trap.Install(tr, x.trapFile, must.Get(x.page.Install(tr))))
 		if x.file, err = target.Open(tr.Pid(), uint64(incarnation), x.traps, freezer()); err != nil {
 			return err
 		}

@@ -128,7 +128,7 @@ func (f *function) isKept(instance *symbols.Func) bool {
 	tree := f.instances[instance.Offset]
 	return tree != nil && slices.ContainsFunc(declarations(tree), func(entry *godwarf.Tree) bool {
 		name, _ := declaredAs(entry)
-		return abi.IsAdded(name)
+		return abi.IsAdded(name) && !abi.IsLoopRecord(name)
 	})
 }
 

@@ -57,13 +57,16 @@ func keyOf(v *Variable) abi.Variable {
 	return abi.Variable{Name: v.Name, Line: v.Line}
 }
 
-// addStamps adds the stamps that the DWARF does not show here. A stamp keeps its slot outside its block, and a
+// isNote reports whether a variable is one in which lull build notes a fact for a reader: a stamp, or the owner of a loop's body.
+func isNote(name string) bool { return name == abi.LullStampName || name == abi.LullOwnerName }
+
+// addNotes adds the notes that the DWARF does not show here. A note keeps its slot outside its block, and a
 // block's addresses leave out the calls that are inlined in it.
-func (x *lister) addStamps() {
+func (x *lister) addNotes() {
 	for _, entry := range declarations(x.instance) {
 		name, line := declaredAs(entry)
 		isFunctions := slices.Contains(x.instance.Children, entry)
-		if name != abi.LullStampName || x.has(name, line) || line > x.Line && !isFunctions {
+		if !isNote(name) || x.has(name, line) || line > x.Line && !isFunctions {
 			continue
 		}
 		if v, ok := x.variableOf(entry); ok {
@@ -99,7 +102,7 @@ func (x *lister) findKept(v *Variable) bool {
 			v.Declared = cmp.Or(typeOf(x.Compiled, k.entry), v.Declared)
 		}
 		return false
-	case !ok && v.Name == abi.LullStampName:
+	case !ok && isNote(v.Name):
 		if own, ok := x.fn.slotOf(v.entry, wordSize); ok && x.isFilled(v, own, wordType) {
 			v.Pieces = wholeIn(own, wordSize)
 		}

@@ -54,7 +54,7 @@ func (x *lister) list() []Variable {
 		x.addDropped()
 		x.addKept()
 	}
-	x.addStamps()
+	x.addNotes()
 	x.hideOuter()
 	x.dropTwins()
 	for i := range x.found {
@@ -75,7 +75,9 @@ func (x *lister) variableOf(entry *godwarf.Tree) (v Variable, ok bool) {
 	name, line := declaredAs(entry)
 	v = Variable{Line: line, entry: entry, Declared: typeOf(x.Compiled, entry)}
 	v.Name, v.Escaped = strings.CutPrefix(name, "&")
-	if !v.IsInSource() && v.Name != DictionaryName && v.Name != abi.LullStampName || v.Declared == nil {
+	inClosure, captured := entry.Val(godwarf.AttrGoClosureOffset).(int64)
+	isUseful := v.IsInSource() || v.Name == DictionaryName || isNote(v.Name) || captured && v.Name == abi.LullFrameName
+	if !isUseful || v.Declared == nil {
 		return v, false
 	}
 	if v.Type = v.Declared; v.Escaped {
@@ -83,7 +85,6 @@ func (x *lister) variableOf(entry *godwarf.Tree) (v Variable, ok bool) {
 	}
 	isResult, _ := entry.Val(dwarf.AttrVarParam).(bool)
 	v.Argument = entry.Tag == dwarf.TagFormalParameter && !isResult
-	inClosure, captured := entry.Val(godwarf.AttrGoClosureOffset).(int64)
 	if v.Captured = captured; captured {
 		x.findInClosure(&v, inClosure)
 		return v, true

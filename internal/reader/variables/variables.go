@@ -108,7 +108,7 @@ func NewFinder(table *symbols.Table, program *machine.Program) *Finder {
 	return f
 }
 
-// In returns a frame's variables, outermost first. They include the dictionary and lull build's stamps.
+// In returns a frame's variables, outermost first. They include the dictionary and lull build's notes.
 func (f *Finder) In(frame Frame) []Variable {
 	return f.lists.Share(listKey{frame.At, frame.Line, frame.Func.Offset, frame.InCall, frame.Sources != nil}, func() []Variable {
 		if x := f.listerOf(frame); x != nil {

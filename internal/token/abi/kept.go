@@ -10,6 +10,13 @@ import (
 // collections had begun when it began. The count is in its low four bytes.
 const LullStampName = "lullCycle"
 
+// A function with a range-over-func loop has its LullFrameMark in the variable LullFrameName. The loop's body
+// captures that, and keeps it in LullOwnerName. Any goroutine may run the body, so its callers do not show whose it is.
+const LullFrameName, LullOwnerName = "lullFrame", "lullOwner"
+
+// IsLoopRecord reports whether a variable is one of those two.
+func IsLoopRecord(name string) bool { return name == LullFrameName || name == LullOwnerName }
+
 // LullWorkPrefix begins the name of a variable that says which request a loop goes back to after a message.
 const LullWorkPrefix = "lullWork_"
 
@@ -45,7 +52,7 @@ type Variable struct {
 // IsAdded reports whether lull build added a variable.
 func IsAdded(name string) bool {
 	_, _, ok := Kept(name)
-	return ok || name == LullStampName || strings.HasPrefix(name, LullWorkPrefix)
+	return ok || name == LullStampName || IsLoopRecord(name) || strings.HasPrefix(name, LullWorkPrefix)
 }
 
 // Name returns that of the variable which keeps another. The number makes it unique in its file.

@@ -368,3 +368,13 @@ func LullStackMark(start uint64) uint16 { return uint16(start/LullSmallestStack)
 func LullMayBeInStack(addr uint64, mark uint16, size uint64) bool {
 	return mark != 0 && uint64(LullStackMark(addr)-mark)>>1 < size/LullSmallestStack
 }
+
+// LullFrameMark names a frame by its goroutine, and by how far its stack pointer is below the stack's top. Neither
+// changes when the stack moves. Functions keep it as a pointer, so it is far above any address that the runtime would look into.
+func LullFrameMark(goroutine, depth uint64) uint64 { return 1<<62 | goroutine%(1<<30)<<32 | depth }
+
+// A LullKeptSite is a place at which a breakpoint's condition follows a pointer that its function is done with.
+type LullKeptSite struct{ PC, Breakpoint uint64 }
+
+// LullKeptSites is how many of those the runtime has room for.
+const LullKeptSites = 64

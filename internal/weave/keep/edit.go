@@ -37,6 +37,7 @@ func (e *editor) declaration(functions []*function, inMain bool) {
 		if e.interests[f] != ignored {
 			e.function(f)
 		}
+		e.recordOwner(f)
 	}
 	for _, m := range e.places {
 		e.write(m)

@@ -55,6 +55,9 @@ import lullUnsafe "unsafe"
 
 //go:linkname lullCycles runtime.lullCycles
 var lullCycles lullUnsafe.Pointer
+
+//go:linkname lullMarkFrame runtime.lullMarkFrame
+func lullMarkFrame() lullUnsafe.Pointer
 `
 
 // Edits returns those of each file, in the order in which those at one place must be made. An

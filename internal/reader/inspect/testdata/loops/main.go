@@ -98,10 +98,55 @@ func member(_ context.Context, r *room, id int) {
 	use(own)
 }
 
+var escaped func(int) bool //nolint:unused // it moves each body's closure to the heap
+
+// grow moves the stack.
+//
+//go:noinline
+func grow(depth int) int {
+	var room [128]int
+	if room[depth%len(room)] = depth; depth > 0 {
+		return grow(depth-1) + room[1]
+	}
+	return 0
+}
+
+// relay passes each number up through the loops of all its calls, so each body runs below the calls that are not its own.
+//
+//go:noinline
+func relay(depth int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		escaped = yield
+		if depth < 0 {
+			yield(grow(100))
+			return
+		}
+		relayed(context.Background(), depth, yield)
+	}
+}
+
+func relayed(_ context.Context, depth int, yield func(int) bool) {
+	level := double(depth)
+	for n := range relay(depth - 1) {
+		use(n) // @relayed
+		yield(n)
+	}
+	use(level)
+}
+
+//go:noinline
+func walked(n int) (sum int) {
+	for i := range once(n) {
+		sum += double(i) + i
+	}
+	return sum
+}
+
 func main() {
 	fmt.Scanln() //nolint:errcheck // any line will do
 	copied(context.Background(), 10)
 	spread(context.Background(), 3)
+	relayed(context.Background(), 2, func(n int) bool { return walked(n) > 0 })
 	r := &room{waiting: make(chan bool), closed: make(chan bool)}
 	go member(context.Background(), r, 1)
 	<-r.waiting
