@@ -114,5 +114,22 @@ func TestConditionInARangeBody(t *testing.T) {
 			x.release(hit)
 		}
 		equal(t, "values of i", fmt.Sprint(met), "[3]")
-	}, optimised, unoptimised)
+	}, woven, unoptimised)
+}
+
+// The iterator is given a closure that escapes, and a plain optimised build has no record of which call made that.
+func TestAConditionOnAVariableOfAnUnknownCallIsUndecided(t *testing.T) {
+	t.Parallel()
+	x := start(t, optimised)
+	_, found := x.arm(trap.Stop, mark("loop"), `outer == "outer"`)
+	x.send("loop", 5)
+	passes := 0
+	for hit, ok := x.next(); ok; hit, ok = x.next() {
+		_, err := x.Test(found, hit)
+		wantError(t, err, "outer is optimised away")
+		x.expectShown(x.frames(hit)[0].Place, map[string]string{"i": fmt.Sprint(passes), "sum": fmt.Sprint(5 * passes * (passes - 1))})
+		passes++
+		x.release(hit)
+	}
+	equal(t, "passes", passes, 5)
 }

@@ -247,7 +247,7 @@ func TestRangeBodySeesOuterVariables(t *testing.T) {
 					equal(t, name, variable(body.Locals, name).Value, want)
 					equal(t, name, x.eval(body, name).Value, want)
 				}
-			}, optimised, unoptimised)
+			}, woven, unoptimised)
 		})
 	}
 }
