@@ -18,7 +18,7 @@ var (
 	// Dump, from the coordinator, waits likewise and copies the process into its host's buffer.
 	Dump = rpc.NewMethod[DumpRequest, Dumped]("agent/dump")
 	// GetDump, from a reader, describes the copy with a name. The first call has the agent leave out its dead pages.
-	GetDump = rpc.NewMethod[string, snapshot.Dump]("agent/get-dump")
+	GetDump = rpc.NewMethod[string, image.Image]("agent/get-dump")
 	// GetChunkList, from the coordinator, gives that with a sum for each chunk.
 	GetChunkList = rpc.NewMethod[string, ChunkList]("agent/chunk-list")
 	// LookAhead, from a reader, returns what the stack in that copy is likely to need. Read gives the rest.
@@ -169,8 +169,8 @@ type Dumped struct {
 
 // A ChunkList describes a copy that is to be stored.
 type ChunkList struct {
-	Dump snapshot.Dump  `json:"dump"`
-	Sums []snapshot.Sum `json:"sums"`
+	Image image.Image    `json:"image"`
+	Sums  []snapshot.Sum `json:"sums"`
 }
 
 // MaxChunks is the most that one ChunksRequest asks for.

@@ -1,61 +1,91 @@
-// Package image is a part of a process, copied at one moment so that it can be read
-// later and elsewhere. An agent makes one with no knowledge of the program's
-// variables (package copier), and a reader gives it meaning.
+// Package image is the one format for a copy of a process: some of its memory and threads at one moment, which can be
+// read later and elsewhere. Captures, stops' stacks, snapshots and records are all made of images.
+// Package copier makes those of a request, and package dump those of a whole process. Neither knows the program's
+// variables: a reader gives an image meaning.
 //
-// An image is partial, and never lies about that: a read of anything that was not
+// An image may be partial, and never lies about that: a read of anything that was not
 // copied, or that cannot be trusted, fails and says why.
+//
+// An image is stored as a CBOR map with numbers for keys. A number is never used again, and a field that is absent
+// means what it did before that field was added. See journal/one-copy.md.
 package image
 
-import (
-	"bytes"
-	"cmp"
-	"errors"
-	"fmt"
-	"slices"
+import "lull.example/lull/internal/token"
 
-	"lull.example/lull/internal/token"
+// AMD64 is the only architecture so far. It decides what a Thread's registers are.
+const AMD64 = "amd64"
+
+// A Scope says how much of its process an image was meant to have.
+type Scope uint8
+
+// Scopes. The numbers are stored.
+const (
+	// OfRequest is one request's goroutines, and what they reach.
+	OfRequest Scope = 0
+	// OfProcess is everything, but for what Lacks says.
+	OfProcess Scope = 1
 )
 
-// Reasons that a read fails.
-var (
-	ErrNotCaptured = errors.New("not captured")
-	ErrChanged     = fmt.Errorf("%w: another goroutine changed it while it was being copied", ErrNotCaptured)
+// A Manner says how a process stood still for its image. It is zero if an earlier release did not say.
+type Manner uint8
+
+// Manners. The numbers are stored.
+const (
+	// WhileParked means that only the request waited. Other goroutines ran, so shared objects may be of different moments.
+	WhileParked Manner = 1
+	// InFork means that the process alone stood still for a moment, while it forked or a few pages were read.
+	InFork Manner = 2
+	// InPause means that it was frozen, with its clock held.
+	InPause Manner = 3
 )
 
-const wordSize = 8
-
-// An Image is one process's part of a request.
+// An Image is a copy of one process.
 type Image struct {
+	Arch   string `cbor:"40,keyasint,omitempty"`
+	Scope  Scope  `cbor:"41,keyasint,omitempty"`
+	Manner Manner `cbor:"42,keyasint,omitempty"`
+	// Clock is its moment. It is zero in the images of older releases.
+	Clock Clock `cbor:"30,keyasint,omitzero"`
+
 	// Build names the executable, which has the code and the constants.
 	Build string `cbor:"1,keyasint"`
 	// Entry is where the process had the executable's entry point, which gives its load address.
 	Entry uint64 `cbor:"2,keyasint"`
 	// Plugins has the bias of each plugin in the build.
 	Plugins []uint64 `cbor:"20,keyasint,omitempty"`
-	// Thread is the thread at a breakpoint. It is nil for a caller.
+
+	Memory Memory `cbor:"8,keyasint"`
+	// Lacks says why it does not have all that the process has written, and NeedsPause that an image made in a pause would have more.
+	Lacks      string `cbor:"43,keyasint,omitempty"`
+	NeedsPause bool   `cbor:"44,keyasint,omitempty"`
+	// CutShort says that the request went on before a larger size than usual could be copied.
+	CutShort bool `cbor:"21,keyasint,omitempty"`
+
+	// Parked has the threads that were at breakpoints, and Frozen has threads as the kernel stopped them. Detours is for the latter.
+	// An image of a request has only the threads that were running that request.
+	Parked  []Thread `cbor:"45,keyasint,omitempty"`
+	Frozen  []Thread `cbor:"31,keyasint,omitempty"`
+	Detours Detours  `cbor:"32,keyasint,omitempty"`
+
+	// The other fields are for an image of a request, which lacks the call records that would give them.
+
+	// Thread is the request's thread at a breakpoint. It is nil for a caller.
 	Thread *Thread `cbor:"3,keyasint,omitempty"`
 	// Start is the address of the first goroutine, if that is neither at a breakpoint nor a caller.
 	Start uint64 `cbor:"33,keyasint,omitempty"`
-	// Busy has the threads of the request's other goroutines that a pause found running, and Detours is for them.
-	Busy    []Thread `cbor:"31,keyasint,omitempty"`
-	Detours Detours  `cbor:"32,keyasint,omitempty"`
 	// Goroutine is the id of the first of the request's goroutines, which Chain lists.
 	Goroutine int64 `cbor:"9,keyasint,omitempty"`
 	// Stacks has the addresses of those that stayed where they were while they were copied.
-	Stacks []uint64    `cbor:"10,keyasint"`
-	Chain  token.Chain `cbor:"4,keyasint"`
+	Stacks []uint64    `cbor:"10,keyasint,omitempty"`
+	Chain  token.Chain `cbor:"4,keyasint,omitzero"`
 	// Proofs, if there are any, are the words on the stack that looked like contexts of
 	// Chain's request. Unless one is a variable's, the chain is Unproven instead. If that
 	// is disputed, they are another request's, and it is the chain only if one is a variable's.
 	Proofs   []uint64     `cbor:"5,keyasint,omitempty"`
 	Unproven *token.Chain `cbor:"6,keyasint,omitempty"`
-	// Running says that other goroutines ran meanwhile, so shared objects may be of different moments.
-	Running bool   `cbor:"7,keyasint,omitempty"`
-	Memory  Memory `cbor:"8,keyasint"`
-	// CutShort says that the request went on before a larger size than usual could be copied.
-	CutShort bool `cbor:"21,keyasint,omitempty"`
-	// Clock is zero in the images of older releases.
-	Clock Clock `cbor:"30,keyasint,omitzero"`
+
+	// EarlierRunning is how releases before the seventh said WhileParked. Decode clears it.
+	EarlierRunning bool `cbor:"7,keyasint,omitempty"`
 }
 
 // A Clock is what a process would have read from its own at some moment, in nanoseconds.
@@ -81,12 +111,19 @@ type Thread struct {
 	PC      uint64     `cbor:"2,keyasint"`
 	General [16]uint64 `cbor:"3,keyasint"` // in DWARF's order
 	Float   []byte     `cbor:"4,keyasint"` // 16 bytes for each register
+	Flags   uint64     `cbor:"22,keyasint,omitempty"`
+	// FloatControl is the part of the FXSAVE area that comes before those registers, or is empty if that was not kept.
+	FloatControl []byte `cbor:"23,keyasint,omitempty"`
+	// Hit is the number of its hit in the process, if it is at a breakpoint.
+	Hit uint64 `cbor:"24,keyasint,omitempty"`
 	// Depth counts the frames above the one that the breakpoint asked for.
 	Depth int `cbor:"5,keyasint,omitempty"`
 	// Line, if not zero, is the one that the thread's branch leads into.
 	Line int `cbor:"20,keyasint,omitempty"`
 	// InKernel means that only the PC and the stack pointer are known.
 	InKernel bool `cbor:"21,keyasint,omitempty"`
+	// Unseen stands for any number of threads that were not stopped, and has no registers.
+	Unseen bool `cbor:"25,keyasint,omitempty"`
 }
 
 // Detours say, by PC, where a thread that is in a trap's code would be without it.
@@ -101,92 +138,4 @@ func (d Detours) Original(pc, sp uint64) (uint64, uint64) {
 		return detour.PC, sp + detour.Pushed
 	}
 	return pc, sp
-}
-
-// A Range is Size bytes of a process's addresses.
-type Range struct {
-	_    struct{} `cbor:",toarray"`
-	Addr uint64
-	Size uint64
-}
-
-// End returns the address after the range.
-func (r Range) End() uint64 { return r.Addr + r.Size }
-
-// Contains reports whether an address is in the range.
-func (r Range) Contains(addr uint64) bool { return addr-r.Addr < r.Size }
-
-// Merge sorts ranges, and joins those that touch.
-func Merge(ranges []Range) []Range {
-	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Addr, b.Addr) })
-	merged := ranges[:0]
-	for _, r := range ranges {
-		if last := len(merged) - 1; last >= 0 && r.Addr <= merged[last].End() {
-			merged[last].Size = max(merged[last].End(), r.End()) - merged[last].Addr
-		} else {
-			merged = append(merged, r)
-		}
-	}
-	return merged
-}
-
-// Memory is sparse memory.
-type Memory struct {
-	// Ranges are in order and do not touch. Bytes has their contents, one after another.
-	Ranges []Range `cbor:"1,keyasint"`
-	Bytes  []byte  `cbor:"2,keyasint"`
-	// Changed lists, in order, the words that differed between two reads.
-	Changed []uint64 `cbor:"3,keyasint,omitempty"`
-
-	starts []uint64 // of each range in Bytes; set by Index
-}
-
-var errDamaged = errors.New("the image is damaged")
-
-// Index checks memory that has just been decoded, and readies it for ReadAt.
-func (m *Memory) Index() error {
-	var size, end uint64
-	m.starts = make([]uint64, len(m.Ranges))
-	for i, r := range m.Ranges {
-		if r.Addr < end || r.End() < r.Addr || r.Size > uint64(len(m.Bytes))-size {
-			return errDamaged
-		}
-		m.starts[i], size, end = size, size+r.Size, r.End()
-	}
-	if !slices.IsSorted(m.Changed) {
-		return errDamaged
-	}
-	return nil
-}
-
-// ReadAt fills all of buf from an address of an unpacked image, or fails with ErrNotCaptured or ErrChanged.
-func (m *Memory) ReadAt(buf []byte, offset int64) (int, error) {
-	addr, size := uint64(offset), uint64(len(buf))
-	if size == 0 {
-		return 0, nil
-	}
-	i, found := slices.BinarySearchFunc(m.Ranges, addr, func(r Range, addr uint64) int { return cmp.Compare(r.Addr, addr) })
-	if !found {
-		i--
-	}
-	if i < 0 || !m.Ranges[i].Contains(addr) || size > m.Ranges[i].End()-addr {
-		return 0, ErrNotCaptured
-	}
-	if next, _ := slices.BinarySearch(m.Changed, addr&^(wordSize-1)); next < len(m.Changed) && m.Changed[next] < addr+size {
-		return 0, ErrChanged
-	}
-	return copy(buf, m.Bytes[m.starts[i]+addr-m.Ranges[i].Addr:]), nil
-}
-
-// NoteChanges compares the copy of a range with a later read of it.
-func (m *Memory) NoteChanges(addr uint64, first, again []byte) {
-	if bytes.Equal(first, again) {
-		return
-	}
-	for i := range first {
-		word := (addr + uint64(i)) &^ (wordSize - 1)
-		if last := len(m.Changed) - 1; (i >= len(again) || first[i] != again[i]) && (last < 0 || m.Changed[last] != word) {
-			m.Changed = append(m.Changed, word)
-		}
-	}
 }

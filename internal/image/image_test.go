@@ -63,7 +63,7 @@ func TestReadsGiveTheCopiedBytesOrFail(t *testing.T) {
 func sampleStack() (Stack, *Image) {
 	link, handler := token.Link{Incarnation: 7, Record: 8, Sequence: 9}, token.Goroutine{Addr: 0x100, ID: 5}
 	m := &Image{
-		Build: "b", Entry: 0x400000, Goroutine: 6, Stacks: []uint64{0x200, 0x100}, Running: true,
+		Arch: AMD64, Manner: WhileParked, Build: "b", Entry: 0x400000, Goroutine: 6, Stacks: []uint64{0x200, 0x100},
 		Thread: &Thread{G: 0x200, PC: 0x401000, General: [16]uint64{1, 2}, Float: []byte{3}, Depth: 1},
 		Chain: token.Chain{
 			Goroutines: []token.Goroutine{{Addr: 0x200, ID: 6}, handler}, Between: []token.Goroutine{{Addr: 0x300, ID: 7}},
@@ -71,8 +71,9 @@ func sampleStack() (Stack, *Image) {
 			Origin: token.Remote, Token: token.Token{Caller: link, Tag: 4}, Request: token.Request{ID: 3, Handler: handler},
 		},
 		Proofs: []uint64{0x500}, Unproven: &token.Chain{Origin: token.Root},
-		Memory: Memory{Ranges: []Range{{Addr: 0x100, Size: 4}}, Bytes: []byte("four"), Changed: []uint64{0x100}, starts: []uint64{0}},
+		Memory: Memory{Ranges: []Range{{Addr: 0x100, Size: 4}}, Bytes: []byte("four"), Changed: []uint64{0x100}},
 	}
+	must.Get(0, m.Memory.Index())
 	return Stack{
 		{Caller: link, Incarnation: 1, Process: "p", Group: "g", Host: "h", Build: "b", Image: m.Pack(), Running: true},
 		{Link: link, Gap: "returned"},
@@ -120,12 +121,32 @@ func TestASmallImageCannotStandForALargeValue(t *testing.T) {
 func FuzzImage(f *testing.F) {
 	_, sample := sampleStack()
 	f.Add(must.Get(packing.Marshal(sample)), uint64(0x100), uint8(4))
+	sample.Memory = Memory{Ranges: []Range{{Addr: 6, Size: 2}, {Addr: 4, Size: 2}}, Bytes: []byte("four"), Zero: []Range{{Size: 16}}, Mapped: []Range{{Size: 32}}}
+	f.Add(must.Get(packing.Marshal(sample)), uint64(2), uint8(9))
 	f.Fuzz(func(t *testing.T, data []byte, addr uint64, size uint8) {
 		if m, err := Packed(s2.Encode(nil, data)).Unpack(); err == nil { //nolint:staticcheck // as Pack does
 			buf := make([]byte, size)
-			if n, err := m.Memory.ReadAt(buf, int64(addr)); err == nil && (n != len(buf) || !bytes.Contains(m.Memory.Bytes, buf)) {
+			if n, err := m.Memory.ReadAt(buf, int64(addr)); err == nil && (n != len(buf) || !bytes.Equal(buf, slowRead(&m.Memory, addr, len(buf)))) {
 				t.Errorf("a read gave %d bytes, %x", n, buf)
 			}
 		}
 	})
+}
+
+// slowRead says what a read that succeeds must give, by searching for each byte. It is nil if the read must fail.
+func slowRead(m *Memory, addr uint64, size int) (data []byte) {
+	for at := addr; len(data) < size; at++ {
+		has := func(r Range) bool { return r.Contains(at) }
+		switch i := slices.IndexFunc(m.Ranges, has); {
+		case slices.Contains(m.Changed, at&^7):
+			return nil
+		case i >= 0:
+			data = append(data, m.Bytes[SizeOf(m.Ranges[:i])+at-m.Ranges[i].Addr])
+		case slices.ContainsFunc(m.Zero, has):
+			data = append(data, 0)
+		default:
+			return nil
+		}
+	}
+	return data
 }

@@ -25,14 +25,14 @@ type Part struct {
 	Image Packed `cbor:"9,keyasint,omitempty"`
 	// Gap is the api.Gap that stands in for a part with no image.
 	Gap string `cbor:"10,keyasint,omitempty"`
-	// Running and CutShort are the image's.
+	// Running says that the image was made WhileParked. CutShort is the image's.
 	Running  bool `cbor:"11,keyasint,omitempty"`
 	CutShort bool `cbor:"21,keyasint,omitempty"`
 }
 
 // Part returns the image as a part that lacks only its link and its process's names.
 func (m *Image) Part() Part {
-	return Part{Caller: m.Chain.Token.Caller, Above: m.Chain.Token.Above, Build: m.Build, Image: m.Pack(), Running: m.Running, CutShort: m.CutShort}
+	return Part{Caller: m.Chain.Token.Caller, Above: m.Chain.Token.Above, Build: m.Build, Image: m.Pack(), Running: m.Manner == WhileParked, CutShort: m.CutShort}
 }
 
 // MaxStackBytes, of packed images, keeps a stack within what a report can carry.

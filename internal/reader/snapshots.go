@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/snapshot"
@@ -64,7 +65,7 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 	kept := subject.Kept
 	bytes := &keptFile{ctx: ctx, coordinator: r.shelf.coordinator, name: kept.File}
 	file := snapshot.File{ReaderAt: bytes, Name: kept.File, Cache: &r.blocks}
-	var process *snapshot.Process
+	var process *target.Copy
 	onHost := new(remote)
 	if kept.OnHost != nil {
 		process, onHost, err = r.openOnHost(ctx, subject.Incarnation, *kept.OnHost)
@@ -91,26 +92,29 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 		agent, _ := r.agents.get(subject.Agent)
 		return findSource(ctx, agent, kept.Twin, query)
 	}
-	process.Hit = kept.Hit
+	process.Incarnation, process.Hit = subject.Incarnation, kept.Hit
 	reply, err = read(build.Open(process), hostapi.View{Hit: kept.Hit})
 	return reply, cmp.Or(bytes.lost, onHost.lost, err)
 }
 
 // A hostCopy is what a reader remembers of a copy in a host's buffer.
 type hostCopy struct {
-	dump   snapshot.Dump
+	image  image.Image
 	memory *moment
 }
 
 // openOnHost reads a copy that has not been stored yet, much as a frozen process is read.
-func (r *reader) openOnHost(ctx context.Context, incarnation uint64, at readerapi.HostCopy) (*snapshot.Process, *remote, error) {
+func (r *reader) openOnHost(ctx context.Context, incarnation uint64, at readerapi.HostCopy) (*target.Copy, *remote, error) {
 	agent, _ := r.agents.get(at.Agent)
 	known, err := snapshot.Cached(snapshot.File{Name: at.Name, Cache: &r.blocks}, snapshot.Block{}, func() (c hostCopy, size int, _ error) {
 		var view hostapi.View
 		var calls errgroup.Group
-		calls.Go(func() (err error) { c.dump, err = call(ctx, agent, hostapi.GetDump, at.Name); return err })
+		calls.Go(func() (err error) { c.image, err = call(ctx, agent, hostapi.GetDump, at.Name); return err })
 		calls.Go(func() (err error) { view, err = call(ctx, agent, hostapi.LookAhead, at.Name); return err })
 		err := calls.Wait()
+		if err == nil {
+			err = c.image.Check()
+		}
 		c.memory = newMoment(hostapi.Moment{Incarnation: incarnation})
 		c.memory.add(view.Memory)
 		return c, hostCopyBytes, err
@@ -119,9 +123,22 @@ func (r *reader) openOnHost(ctx context.Context, incarnation uint64, at readerap
 		return nil, nil, err
 	}
 	memory := &remote{ctx: ctx, agent: agent, copy: at.Name, memory: known.memory}
-	process, err := snapshot.OpenUnstored(known.dump, memory)
-	return process, memory, err
+	return &target.Copy{Image: &known.image, Store: hostStore{memory}}, memory, nil
 }
+
+// A hostStore is the image.Store of such a copy. Its host finds the contents by their addresses.
+type hostStore struct{ *remote }
+
+func (s hostStore) ReadCopied(_ *image.Memory, buf []byte, addr, _ uint64) (int, error) {
+	n, err := s.ReadAt(buf, int64(addr))
+	if errors.Is(err, target.ErrUnmapped) { // its host has left out the garbage since it described the image
+		err = image.ErrLeftOut
+	}
+	return n, err
+}
+
+// Base is never needed, since a record's steps are read only once they are stored.
+func (hostStore) Base(*image.Memory, int) (*image.Memory, error) { return nil, snapshot.ErrDamaged }
 
 // hostCopyBytes is about what the readings of one such copy fetch before it is stored.
 const hostCopyBytes = 2 << 20

@@ -14,7 +14,7 @@ func Check(ctx context.Context, file io.ReaderAt, size int64) error {
 	f, checked := File{ReaderAt: file, Cache: new(Cache)}, map[Block]bool{}
 	for _, moment := range m.Moments {
 		for _, member := range moment.Members {
-			if err := f.checkDump(ctx, member.Dump, checked); err != nil {
+			if err := f.checkImage(ctx, member.Dump, checked); err != nil {
 				return err
 			}
 		}
@@ -23,22 +23,22 @@ func Check(ctx context.Context, file io.ReaderAt, size int64) error {
 	return err
 }
 
-func (f File) checkDump(ctx context.Context, at Block, checked map[Block]bool) error {
+func (f File) checkImage(ctx context.Context, at Block, checked map[Block]bool) error {
 	if at.Size == 0 || checked[at] {
 		return nil
 	}
 	checked[at] = true
-	d, err := f.dump(at)
+	m, err := f.image(at)
 	if err != nil {
 		return err
 	}
-	for _, chunk := range d.Chunks {
+	for _, chunk := range m.Memory.Chunks {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if _, err := f.chunk(chunk, d.IsShrunk); err != nil {
+		if _, err := f.chunk(chunk); err != nil {
 			return err
 		}
 	}
-	return f.checkDump(ctx, d.Base, checked)
+	return f.checkImage(ctx, BlockOf(m.Memory.Base), checked)
 }

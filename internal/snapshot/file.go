@@ -1,3 +1,7 @@
+// Package snapshot is the file in which a request's processes are kept. Package dump makes the copies.
+//
+// A snapshot is one file of blocks, each compressed and checksummed, and then a Manifest.
+// It has a Moment for its hit and for each recorded step, and an image.Image for each process in those.
 package snapshot
 
 import (
@@ -68,11 +72,11 @@ type Moment struct {
 // A Member is one of the request's processes.
 type Member struct {
 	Process api.Process `json:"process"`
-	Dump    Block       `json:"dump"`
+	Dump    Block       `json:"dump"` // its image
 	Lacks   string      `json:"lacks,omitempty"`
-	// Gap stands for a process of which there is no dump.
+	// Gap stands for a process of which there is no image.
 	Gap api.Gap `json:"gap,omitempty"`
-	// Stack has its parts of the hit's stack, if its dump was lost after those could have been shown.
+	// Stack has its parts of the hit's stack, if its image was lost after those could have been shown.
 	Stack image.Stack `json:"stack,omitempty"`
 }
 
@@ -131,7 +135,7 @@ var (
 // Compress makes a block of some memory.
 func Compress(data []byte) []byte { return compressor().EncodeAll(data, nil) }
 
-// Pack makes a block of one of this package's values.
+// Pack makes a block of an image, or of one of this package's values.
 func Pack(value any) []byte {
 	data, _ := encoding.Marshal(value) // they always encode
 	return Compress(data)
@@ -167,19 +171,26 @@ func expand(file io.ReaderAt, at Block, most int) ([]byte, error) {
 
 // unpack decodes a value of at most some bytes, and returns the memory that it takes.
 func unpack(file io.ReaderAt, at Block, most int, value any) (weight int, _ error) {
-	const swelling, least = 2, 16 << 10 // from CBOR to Go
 	data, err := expand(file, at, most)
 	if err != nil {
 		return 0, err
 	}
-	if weight, err = weighed.Unmarshal(data, value, swelling*most+least); err != nil {
+	if weight, err = weighed.Unmarshal(data, value, weightOf(most)); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return weight, nil
 }
 
+// weightOf is the most memory that some bytes of CBOR may take in Go.
+func weightOf(size int) int {
+	const swelling, least = 2, 16 << 10
+	return swelling*size + least
+}
+
 // A file ends with its manifest, the size of that, and this mark, which has the format's number.
-const mark, firstMark = "lull snapshot 2\n", "lull snapshot 1\n"
+const mark = "lull snapshot 3\n"
+
+var knownMarks = []string{"lull snapshot 1\n", "lull snapshot 2\n", mark}
 
 // Ending returns the last bytes of a file.
 func (m *Manifest) Ending() []byte {
@@ -191,7 +202,7 @@ func (m *Manifest) Ending() []byte {
 func ReadManifest(file io.ReaderAt, size int64) (*Manifest, error) {
 	var tail [4 + len(mark)]byte
 	end := size - int64(len(tail))
-	if _, err := file.ReadAt(tail[:], end); err != nil || string(tail[4:]) != mark && string(tail[4:]) != firstMark {
+	if _, err := file.ReadAt(tail[:], end); err != nil || !slices.Contains(knownMarks, string(tail[4:])) {
 		return nil, fmt.Errorf("%w, or is of a newer lull", ErrDamaged)
 	}
 	m, length := new(Manifest), int64(binary.LittleEndian.Uint32(tail[:]))

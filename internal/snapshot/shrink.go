@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/s2"
+
+	"lull.example/lull/internal/image"
 )
 
 // A chunk is packed in two stages. Its host shrinks it to about a fifth, which costs the host less than sending all of it would.
@@ -41,14 +43,17 @@ func unshrink(shrunk []byte) ([]byte, error) {
 	return chunk, nil
 }
 
-// chunk returns the memory in one of a dump's blocks.
-func (f File) chunk(at Block, isShrunk bool) ([]byte, error) {
-	if !isShrunk {
-		return expand(f, at, ChunkSize)
+// chunk returns the contents of one of an image's chunks.
+func (f File) chunk(at image.Chunk) ([]byte, error) {
+	switch at.Coding {
+	case image.Zstd:
+		return expand(f, BlockOf(at), ChunkSize)
+	case image.S2ThenZstd:
+		shrunk, err := expand(f, BlockOf(at), s2.MaxEncodedLen(ChunkSize))
+		if err != nil {
+			return nil, err
+		}
+		return unshrink(shrunk)
 	}
-	shrunk, err := expand(f, at, s2.MaxEncodedLen(ChunkSize))
-	if err != nil {
-		return nil, err
-	}
-	return unshrink(shrunk)
+	return nil, fmt.Errorf("%w, or is of a newer lull", ErrDamaged)
 }

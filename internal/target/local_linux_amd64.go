@@ -15,6 +15,7 @@ import (
 
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/inject/trap/cond"
@@ -307,4 +308,17 @@ func (p *Local) Holds(hit trap.Hit, condition *cond.Expr) bool {
 	machine := cond.Machine{Registers: thread.Registers.Operands(), Memory: p, Bias: p.Bias()}
 	word, err := machine.Eval(condition)
 	return err == nil && word != 0 && p.Traps.IsParked(hit)
+}
+
+// Detours returns all that Original would say, as a copy keeps it.
+func (p *Local) Detours() image.Detours {
+	detours := image.Detours{}
+	if p.Traps != nil {
+		for _, pc := range p.Traps.Detoured() {
+			if original, pushed := p.Original(pc, 0); original != pc {
+				detours[pc] = image.Detour{PC: original, Pushed: pushed}
+			}
+		}
+	}
+	return detours
 }

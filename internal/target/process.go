@@ -2,7 +2,6 @@ package target
 
 import (
 	"errors"
-	"fmt"
 	"io"
 
 	"lull.example/lull/internal/image"
@@ -16,7 +15,7 @@ var (
 	// ErrNotCaptured says that a copy of a process lacks some memory.
 	ErrNotCaptured = image.ErrNotCaptured
 	// ErrUnmapped says that the process has no memory at an address.
-	ErrUnmapped = errors.New("there is no memory")
+	ErrUnmapped = image.ErrUnmapped
 	// ErrNotAsked says that a process's host could not be asked for a source file, which it may well have.
 	ErrNotAsked = errors.New("the process's host could not be asked")
 	// ErrRunning says that the process is not frozen, or has run since the reading began.
@@ -24,7 +23,7 @@ var (
 )
 
 // Unmapped returns the error for an address with no memory.
-func Unmapped(addr uint64) error { return fmt.Errorf("%w at %#x", ErrUnmapped, addr) }
+func Unmapped(addr uint64) error { return image.Unmapped(addr) }
 
 // A Process is one run of one program, at one moment: frozen on some host, or copied.
 // All its addresses are the process's own.

@@ -18,7 +18,6 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/snapshot/dump"
 	"lull.example/lull/internal/target"
 )
@@ -216,22 +215,25 @@ func (a *Copies) dumped(request hostapi.DumpRequest, c *dump.Copy, hit *target.T
 	case err != nil:
 		return hostapi.Dumped{}, err
 	}
-	return hostapi.Dumped{Build: c.Identity.Build, Lacks: c.Lacks, NeedsPause: c.NeedsPause, Hit: hit, Crowded: a.buffer.Crowded()}, nil
+	return hostapi.Dumped{Build: target.BuildID(c.Build), Lacks: c.Lacks, NeedsPause: c.NeedsPause, Hit: hit, Crowded: a.buffer.Crowded()}, nil
 }
 
 func (a *Copies) copyMember(m *members.Member, request hostapi.DumpRequest, last *dump.Copy) (*dump.Copy, error) {
-	var rest snapshot.Dump
+	var rest target.Standstill
 	var reads errgroup.Group
 	reads.Go(func() (err error) {
 		rest.Identity, rest.Parked, rest.Detours = m.Local.IdentityNow(), m.Local.Parked(), m.Local.Detours()
-		rest.Threads, err = m.Local.Frozen()
+		rest.Frozen, err = m.Local.Frozen()
 		return err
 	})
 	source, options := sourceOf(m), optionsOf(request)
 	source.Roots, options.Base = func() []image.Range { return a.rootsOf(m, request, true) }, last
 	c, err := a.buffer.Copy(source, options)
 	err = errors.Join(err, reads.Wait())
-	a.complete(c, rest)
+	if c != nil {
+		rest.Describe(&c.Image)
+	}
+	a.chargeCopy(c)
 	return c, err
 }
 
@@ -252,16 +254,11 @@ func optionsOf(request hostapi.DumpRequest) dump.Options {
 	return dump.Options{Request: request.Request, Wait: request.Wait, TakeAnyRoom: request.TakeAnyRoom, ForSteps: request.Record != ""}
 }
 
-// complete gives a copy, unless that is nil, what it has besides memory.
-func (a *Copies) complete(c *dump.Copy, rest snapshot.Dump) {
+// chargeCopy counts the making of a copy, unless that is nil, toward the host's pace.
+func (a *Copies) chargeCopy(c *dump.Copy) {
 	if c != nil {
-		addRest(&c.Dump, rest)
 		a.charge(time.Duration(c.Size()) * copyingCost)
 	}
-}
-
-func addRest(d *snapshot.Dump, rest snapshot.Dump) {
-	d.Identity, d.Parked, d.Threads, d.Detours = rest.Identity, rest.Parked, rest.Threads, rest.Detours
 }
 
 func (a *Copies) baseOf(key baseKey) *base {

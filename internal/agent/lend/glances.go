@@ -19,7 +19,6 @@ import (
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/snapshot/dump"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
@@ -43,7 +42,7 @@ type glimpse struct {
 	*dump.Glance
 	member      *members.Member
 	source      dump.Source
-	rest        snapshot.Dump // all but its memory
+	rest        target.Standstill
 	moment      hostapi.Moment
 	size        int64  // of its fork
 	free        func() // gives back the room for that
@@ -309,7 +308,7 @@ func (g *glimpse) runsUnseen(goroutine uint64) bool {
 	_, err := g.ReadAt(status[:], int64(goroutine+g.source.Runtime.G.Status))
 	return err == nil && binary.LittleEndian.Uint32(status[:])&^goruntime.StatusScanBit == goruntime.StatusRunning &&
 		!slices.ContainsFunc(g.rest.Parked, func(t target.Thread) bool { return t.Registers.G() == goroutine }) &&
-		!slices.ContainsFunc(g.rest.Threads, func(t target.Frozen) bool { return t.Registers.G() == goroutine })
+		!slices.ContainsFunc(g.rest.Frozen, func(t target.Frozen) bool { return t.Registers.G() == goroutine })
 }
 
 // glanceAt returns a glimpse that must be released.
@@ -355,7 +354,7 @@ func (a *Copies) look(g *glimpse, request freeze.GlanceRequest) error {
 	if err != nil {
 		return err
 	}
-	g.rest = snapshot.Dump{Parked: local.Parked(), Detours: local.Detours(), Identity: local.IdentityNow()}
+	g.rest = target.Standstill{Parked: local.Parked(), Detours: local.Detours(), Identity: local.IdentityNow()}
 	seen, threads, err := local.Glance(request)
 	if err != nil {
 		g.free()
@@ -365,7 +364,7 @@ func (a *Copies) look(g *glimpse, request freeze.GlanceRequest) error {
 		a.slowForks.note(g.member.Incarnation, seen.Forking, time.Now())
 	}
 	planned.Keep(seen.Pages, seen.Fork, leastGrowth/2)
-	g.Glance, g.rest.Threads, g.lacksPages = planned, threads, planned.NeedsPages() && len(seen.Pages) == 0
+	g.Glance, g.rest.Frozen, g.lacksPages = planned, threads, planned.NeedsPages() && len(seen.Pages) == 0
 	g.rest.Parked = slices.DeleteFunc(g.rest.Parked, func(t target.Thread) bool { return !local.Traps.IsParked(t.Hit) })
 	g.moment = hostapi.Moment{Incarnation: g.member.Incarnation, Number: uint64(time.Now().UnixNano())}
 	return nil

@@ -39,13 +39,12 @@ func (g *namedGlimpse) lookAhead(memory io.ReaderAt, start hostapi.Start) target
 
 // beginPreview returns nil if the glimpse must be copied at once.
 func (a *Copies) beginPreview(g *namedGlimpse, start hostapi.Start) *preview {
-	inFork := a.buffer.Preview(g.Glance)
+	inFork := a.buffer.Preview(g.Glance, g.rest)
 	if inFork == nil {
 		return nil
 	}
-	addRest(&inFork.Dump, g.rest)
 	p := &preview{inFork, g.lookAhead(inFork, start)}
-	if p.Check() != nil {
+	if p.CheckFork() != nil {
 		return nil
 	}
 	g.preview.Store(p)
@@ -72,14 +71,14 @@ func (a *Copies) dumpGlanced(ctx context.Context, request hostapi.DumpRequest) (
 	if !request.MayPreview { // so nobody waits for it
 		a.awaitPace(ctx, 0)
 	} else if p := a.beginPreview(g, request.Start); p != nil {
-		return hostapi.Dumped{IsPreview: true, Build: p.Identity.Build, Lacks: p.Lacks, NeedsPause: p.NeedsPause, Hit: g.hit}, nil
+		return hostapi.Dumped{IsPreview: true, Build: target.BuildID(p.Build), Lacks: p.Lacks, NeedsPause: p.NeedsPause, Hit: g.hit}, nil
 	}
 	c, err := a.leases.lendBest(request, g.moment, func() (*dump.Copy, error) {
 		source := g.source
-		source.Threads, source.Parked = g.rest.Threads, g.rest.Parked
+		source.Still = g.rest
 		source.Roots = func() []image.Range { return rootsIn(g, request) }
 		c, err := a.buffer.CopyGlance(g.Glance, g.whyUnforked, source, optionsOf(request))
-		a.complete(c, g.rest)
+		a.chargeCopy(c)
 		return c, err
 	})
 	if err == nil {

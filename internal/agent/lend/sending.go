@@ -8,18 +8,19 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/snapshot/dump"
 	"lull.example/lull/internal/target"
 )
 
-func (a *Copies) GetDump(_ context.Context, name string) (snapshot.Dump, error) {
+func (a *Copies) GetDump(_ context.Context, name string) (image.Image, error) {
 	if p := a.glances.previewOf(name); p != nil {
-		return p.Dump, nil
+		return p.Image, nil
 	}
 	c, _, err := a.leases.renew(name)
 	if err != nil {
-		return snapshot.Dump{}, err
+		return image.Image{}, err
 	}
 	return c.Finish(), nil
 }
@@ -29,7 +30,7 @@ func (a *Copies) GetChunkList(_ context.Context, name string) (hostapi.ChunkList
 	if err != nil {
 		return hostapi.ChunkList{}, err
 	}
-	return hostapi.ChunkList{Dump: c.Finish(), Sums: c.Sums()}, nil
+	return hostapi.ChunkList{Image: c.Finish(), Sums: c.Sums()}, nil
 }
 
 func (a *Copies) LookAhead(_ context.Context, name string) (hostapi.View, error) {
@@ -47,7 +48,7 @@ func (a *Copies) Read(ctx context.Context, request hostapi.ReadRequest) (target.
 	}
 	if p := a.glances.previewOf(request.Copy); p != nil {
 		found, err := excerpt(p, request)
-		if p.Check() == nil { // or else the fork has been copied meanwhile, or is lost
+		if p.CheckFork() == nil { // or else the fork has been copied meanwhile, or is lost
 			return found, err
 		}
 	}

@@ -12,14 +12,14 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// stackParts copies a member's parts of a snapshot's stack, which are stored ahead of the rest. With no still, the member must be frozen.
-func stackParts(m *members.Member, still *copier.Still, hit *target.Thread, request hostapi.DumpRequest) (parts []image.Part) {
+// stackParts copies a member's parts of a snapshot's stack, which are stored ahead of the rest. With no glimpse, the member must be frozen.
+func stackParts(m *members.Member, in *glimpse, hit *target.Thread, request hostapi.DumpRequest) (parts []image.Part) {
 	p, err := m.Copier()
 	if err != nil || len(request.StackLinks) == 0 { // the stack then has a gap
 		return nil
 	}
-	if still != nil {
-		p = p.In(*still)
+	if in != nil {
+		p = p.In(in.Glance, in.rest)
 	}
 	copyAt := func(link token.Link, options copier.Options) (*image.Image, error) {
 		switch {
@@ -45,11 +45,8 @@ func stackParts(m *members.Member, still *copier.Still, hit *target.Thread, requ
 
 // stackParts is that for a glimpse. What a fork gives as it ends may be wrong.
 func (g *namedGlimpse) stackParts(request hostapi.DumpRequest) []image.Part {
-	copyAll := func() []image.Part {
-		return stackParts(g.member, &copier.Still{Memory: g.Glance, Identity: g.rest.Identity, Threads: g.rest.Threads}, g.hit, request)
-	}
-	if parts := copyAll(); !g.HasLostFork() {
+	if parts := stackParts(g.member, g.glimpse, g.hit, request); !g.HasLostFork() {
 		return parts
 	}
-	return copyAll() // from the pages that were read beside it
+	return stackParts(g.member, g.glimpse, g.hit, request) // from the pages that were read beside it
 }

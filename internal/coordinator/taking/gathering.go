@@ -58,7 +58,7 @@ type copied struct {
 	isInFile atomic.Bool            // with its block, so its host may drop it
 	// These are final once moved is closed.
 	moved chan struct{}
-	dump  snapshot.Dump
+	image image.Image
 	block snapshot.Block // a record's steps get theirs only at its end
 	lost  error          // on the way
 }

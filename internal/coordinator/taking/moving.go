@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
@@ -95,15 +96,15 @@ func (t *taking) fetch(host *backlog.Host, c *copied) error {
 	if err != nil {
 		return err
 	}
-	if c.dump = list.Dump; len(list.Sums) != c.dump.ChunkCount() {
+	if c.image = list.Image; len(list.Sums) != snapshot.ChunkCount(&c.image) {
 		return errors.New("its host no longer has the copy")
 	}
-	c.dump.Chunks = make([]snapshot.Block, len(list.Sums))
+	chunks, hasBase := make([]snapshot.Block, len(list.Sums)), len(c.image.Memory.Same) > 0
 	checks := make([]uint32, len(list.Sums))
 	write := func(numbers []int, blocks [][]byte) error {
 		places, err := t.Snapshots.Append(kept, blocks...)
 		for i, place := range places {
-			c.dump.Chunks[numbers[i]], checks[numbers[i]] = place, checkOf(blocks[i])
+			chunks[numbers[i]], checks[numbers[i]] = place, checkOf(blocks[i])
 		}
 		host.Moved()
 		return err
@@ -112,17 +113,20 @@ func (t *taking) fetch(host *backlog.Host, c *copied) error {
 	if err == nil {
 		err = t.pack(c, changed, write)
 	}
-	if err == nil && len(c.dump.Same) == 0 { // it has no base, which would have to come first
-		err = t.writeDump(kept, c)
+	for _, block := range chunks {
+		c.image.Memory.Chunks = append(c.image.Memory.Chunks, block.Chunk(image.S2ThenZstd))
+	}
+	if err == nil && !hasBase { // a base would have to come first
+		err = t.writeImage(kept, c)
 	}
 	if err != nil {
-		t.Snapshots.Drop(kept, c.dump.Chunks)
+		t.Snapshots.Drop(kept, chunks)
 		return err
 	}
-	if len(c.dump.Same) == 0 {
+	if !hasBase {
 		last := &lastCopy{kept.Name, make(map[snapshot.Sum]packedChunk, len(checks))}
 		for i, sum := range list.Sums {
-			last.chunks[sum] = packedChunk{c.dump.Chunks[i], checks[i]}
+			last.chunks[sum] = packedChunk{chunks[i], checks[i]}
 		}
 		t.known.set(c.Incarnation, last)
 	}
@@ -176,8 +180,8 @@ func (t *taking) pack(c *copied, numbers []int, write chunkWriter) error {
 	return parts.Wait()
 }
 
-func (t *taking) writeDump(kept *snapshots.Kept, c *copied) error {
-	places, err := t.Snapshots.Append(kept, snapshot.Pack(&c.dump))
+func (t *taking) writeImage(kept *snapshots.Kept, c *copied) error {
+	places, err := t.Snapshots.Append(kept, snapshot.Pack(&c.image))
 	if err == nil {
 		c.block = places[0]
 	}

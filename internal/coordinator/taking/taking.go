@@ -218,8 +218,10 @@ func (t *taking) audit(moments []snapshot.Moment) {
 // place returns the block of a copy that has been moved. For a record's step, it first writes that and its base's.
 func (t *taking) place(kept *snapshots.Kept, c *copied) (snapshot.Block, error) {
 	if c.lost == nil && c.block.Size == 0 {
-		if c.dump.Base, c.lost = t.place(kept, c.base); c.lost == nil {
-			c.lost = t.writeDump(kept, c)
+		var base snapshot.Block
+		if base, c.lost = t.place(kept, c.base); c.lost == nil {
+			c.image.Memory.Base = base.Chunk(image.Zstd)
+			c.lost = t.writeImage(kept, c)
 		}
 	}
 	if c.lost != nil {

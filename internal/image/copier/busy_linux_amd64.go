@@ -71,6 +71,6 @@ func (c *copying) addBusyThreads(m *image.Image) error {
 	if _, err := c.threads(); err != nil {
 		return ErrMoved
 	}
-	m.Busy, m.Detours = c.busy, c.mem.Detours()
+	m.Frozen, m.Detours = c.busy, c.mem.Detours()
 	return nil
 }

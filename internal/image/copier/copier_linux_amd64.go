@@ -25,8 +25,8 @@ type Process struct {
 	pid     int
 	mem     *target.Local // stays with this run, even if the pid is reused
 	bias    uint64
-	remains pages  // nil but in the result of afterExit or In
-	still   *Still // nil but in the result of In
+	remains pages              // nil but in the result of afterExit or In
+	still   *target.Standstill // nil but in the result of In
 
 	arenaTable  atomic.Uint64
 	madeMethods sync.Map // see dynamicTypeOf

@@ -70,9 +70,8 @@ func (c *copying) finish(m *image.Image, options Options, readAgain bool, stays 
 	if err := c.addBusyThreads(m); err != nil {
 		return nil, err
 	}
-	identity := c.identity()
-	m.Clock = identity.Clock
-	m.Build, m.Entry, m.Plugins, m.Running = string(identity.Build), identity.Entry, identity.Plugins, !options.Frozen
+	c.identity().Describe(m)
+	m.Manner = c.manner(options)
 	c.isStill = options.Frozen && readAgain
 	return m, c.assemble(m)
 }
@@ -118,7 +117,7 @@ func (c *copying) assemble(m *image.Image) error {
 	// These never change, so a thread's own copy can do without them.
 	c.keepGlobals(c.fixedGlobals()...)
 	c.keepGlobals(c.roots.Globals...)
-	if !c.addEvidence(!m.Running) {
+	if !c.addEvidence(m.Manner != image.WhileParked) {
 		return ErrMoved
 	}
 	m.Memory.Ranges = slices.Clone(image.Merge(c.kept))

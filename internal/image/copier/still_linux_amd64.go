@@ -9,18 +9,11 @@ import (
 	"lull.example/lull/internal/target"
 )
 
-// A Still is a process as it was at one moment, such as that of its fork.
-type Still struct {
-	Memory   io.ReaderAt
-	Identity target.Identity
-	Threads  []target.Frozen
-}
-
-// In returns a Process that copies a still in place of the running process, which may have ended. Its copies should be Frozen.
-func (p *Process) In(still Still) *Process {
+// In returns a Process that copies a fork's memory in place of the running process, which may have ended. Its copies should be Frozen.
+func (p *Process) In(fork io.ReaderAt, still target.Standstill) *Process {
 	in := p.afterExit(func(page *[pageSize]byte, addr uint64) bool {
-		_, err := still.Memory.ReadAt(page[:], int64(addr))
-		if err != nil && p.isConstant(addr) { // relocated, and left out of a partial still
+		_, err := fork.ReadAt(page[:], int64(addr))
+		if err != nil && p.isConstant(addr) { // relocated, and left out of a partial copy
 			_, err = p.mem.ReadAt(page[:], int64(addr))
 		}
 		return err == nil
@@ -30,13 +23,13 @@ func (p *Process) In(still Still) *Process {
 	return in
 }
 
-// Thread is Hit for a thread that a still has at its breakpoint.
+// Thread is Hit for a thread that a fork or a frozen process has at its breakpoint.
 func (p *Process) Thread(thread target.Thread, options Options) (*image.Image, error) {
 	options.isDoubted = thread.Hit.Marks&trap.Doubted != 0
 	return p.copyThread(thread.Copied(), nil, options, func() bool { return true })
 }
 
-// Goroutine copies the goroutine at an address of a still or a frozen process, and those that wait for it. Zero stands for the main goroutine.
+// Goroutine copies the goroutine at an address of a fork or a frozen process, and those that wait for it. Zero stands for the main goroutine.
 func (p *Process) Goroutine(addr uint64, options Options) (*image.Image, error) {
 	c, err := p.begin(p.readLive, options, sharedAtHit)
 	if err != nil {
@@ -65,6 +58,16 @@ func (p *Process) Goroutine(addr uint64, options Options) (*image.Image, error) 
 	return c.finish(m, options, true, func([]*stack) error { return nil })
 }
 
+func (p *Process) manner(options Options) image.Manner {
+	switch {
+	case p.still != nil:
+		return image.InFork
+	case options.Frozen:
+		return image.InPause
+	}
+	return image.WhileParked
+}
+
 func (p *Process) identity() target.Identity {
 	if p.still != nil {
 		return p.still.Identity
@@ -74,7 +77,7 @@ func (p *Process) identity() target.Identity {
 
 func (p *Process) threads() ([]target.Frozen, error) {
 	if p.still != nil {
-		return p.still.Threads, nil
+		return p.still.Frozen, nil
 	}
 	return p.mem.Frozen()
 }

@@ -183,7 +183,7 @@ func TestCopySaysWhatChangedMeanwhile(t *testing.T) {
 	}
 	r.lacks("main.tear", "busy.a.v", "changed")
 	equal(t, "another object", r.print("main.tear", "calm.Zip"), "5")
-	equal(t, "running", r.image.Running, true)
+	equal(t, "manner", r.image.Manner, image.WhileParked)
 	x.freeze()
 	equal(t, "frozen", strings.HasPrefix(x.copyHit(hit, copier.Options{Frozen: true}).print("main.tear", "busy.a.v"), "("), false)
 }

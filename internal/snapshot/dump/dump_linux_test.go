@@ -33,14 +33,20 @@ func (f *file) store(c *Copy, base snapshot.Block) snapshot.Block {
 	defer c.Close()
 	for i := range c.Sums() {
 		chunks, _ := c.Chunks(i)
-		c.Dump.Chunks = append(c.Dump.Chunks, f.add(snapshot.Compress(chunks[0])))
+		c.Memory.Chunks = append(c.Memory.Chunks, f.add(snapshot.Compress(chunks[0])).Chunk(image.S2ThenZstd))
 	}
-	c.Base = base
-	return f.add(snapshot.Pack(&c.Dump))
+	c.Memory.Base = base.Chunk(image.Zstd)
+	return f.add(snapshot.Pack(&c.Image))
 }
 
-func (f *file) open(at snapshot.Block) *snapshot.Process {
+func (f *file) open(at snapshot.Block) *target.Copy {
 	return must.Get(snapshot.File{ReaderAt: bytes.NewReader(f.bytes), Cache: new(snapshot.Cache)}.Open(at))
+}
+
+// stored closes a copy, and returns it as a file of its own has it.
+func stored(c *Copy) *target.Copy {
+	var f file
+	return f.open(f.store(c, snapshot.Block{}))
 }
 
 // area maps some memory that only the test writes, and returns this process as a source.
@@ -74,7 +80,7 @@ func TestEachStepReadsAsItWas(t *testing.T) {
 			must.Get(0, unix.Madvise(memory[:len(memory)/2], unix.MADV_DONTNEED))
 		}
 		last = must.Get(buffer.copyOf(self, layoutOf(self, addr, len(memory)), Options{ForSteps: true, Base: last}))
-		if step > 0 && len(last.Same) == 0 || last.Lacks != "" {
+		if step > 0 && len(last.Memory.Same) == 0 || last.Lacks != "" {
 			t.Fatalf("step %d shares nothing with the last, or lacks %q", step, last.Lacks)
 		}
 		blocks, states = append(blocks, f.store(last, blocks[step])), append(states, slices.Clone(memory))

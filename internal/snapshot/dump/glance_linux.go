@@ -54,7 +54,7 @@ func PlanGlance(from Source) (*Glance, error) {
 	g := &Glance{from: from, parent: l, unforked: l.changeable(), pages: readAssigned(from)}
 	if from.Roots != nil {
 		near := nearRoots(from, l)
-		ranked, g.Nearest = slices.Insert(ranked, 0, near, l.globals), int(snapshot.SizeOf(near)/snapshot.PageSize)
+		ranked, g.Nearest = slices.Insert(ranked, 0, near, l.globals), int(image.SizeOf(near)/snapshot.PageSize)
 	}
 	isAsked := map[uint64]bool{}
 	for _, r := range slices.Concat(ranked...) {
@@ -116,7 +116,7 @@ func nearRoots(from Source, l layout) []image.Range {
 // CheckShared says why the glance may lack some of the shared memory that its process has written.
 func (g *Glance) CheckShared() error {
 	written := within(g.parent.wanted, g.parent.written)
-	if snapshot.SizeOf(written) > surelyGlancedBytes || len(within(written, g.parent.away)) > 0 {
+	if image.SizeOf(written) > surelyGlancedBytes || len(within(written, g.parent.away)) > 0 {
 		return errors.New("it has more shared memory than a moment's freeze can read")
 	}
 	return nil
@@ -203,7 +203,7 @@ func (b *Buffer) copyGlance(g *Glance, whyUnforked error, from Source, options O
 	}
 	if g.fork == nil {
 		l.needsPause = true
-		l.lacks = fmt.Sprintf("only the %.1f MiB that matter most to its request were copied, since %v", float64(snapshot.SizeOf(l.wanted))/(1<<20), whyUnforked)
+		l.lacks = fmt.Sprintf("only the %.1f MiB that matter most to its request were copied, since %v", float64(image.SizeOf(l.wanted))/(1<<20), whyUnforked)
 	}
 	c, err := b.copyOf(from, l, options)
 	if g.fork != nil && !g.fork.isWhole() { // whatever it gave meanwhile may be wrong
@@ -237,7 +237,7 @@ func (g *Glance) layout() (l layout, err error) {
 	l.lacks = cmp.Or(l.lacks, g.parent.lacks)
 	if missed := without(within(g.parent.wanted, g.parent.written), read); len(missed) > 0 {
 		l.needsPause = true
-		l.lacks = fmt.Sprintf("%.1f MiB of its shared memory were not copied, since the fleet was running", float64(snapshot.SizeOf(missed))/(1<<20))
+		l.lacks = fmt.Sprintf("%.1f MiB of its shared memory were not copied, since the fleet was running", float64(image.SizeOf(missed))/(1<<20))
 	}
 	return l, nil
 }

@@ -17,7 +17,6 @@ import (
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/family"
-	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
 )
 
@@ -78,7 +77,7 @@ func TestAForkNeverGivesWhatItDoesNotHaveOfItsMoment(t *testing.T) {
 		t.Errorf("the copy lacks %q", c.Lacks)
 	}
 	c.Finish()
-	kept := must.Get(snapshot.OpenUnstored(c.Dump, copyMemory{c}))
+	kept := stored(c)
 	for name := range mapped {
 		var got [1]byte
 		_, err := kept.ReadAt(got[:], int64(addr(name)))
@@ -99,7 +98,3 @@ func TestAForkNeverGivesWhatItDoesNotHaveOfItsMoment(t *testing.T) {
 		t.Errorf("without its fork, the copy has %d bytes and lacks %q", c.Size(), c.Lacks)
 	}
 }
-
-type copyMemory struct{ *Copy }
-
-func (copyMemory) Prefetch([]target.Range) {}

@@ -39,7 +39,7 @@ type layout struct {
 	data []image.Range
 	// lacks says if some memory that the process may have written could not be listed.
 	lacks      string
-	needsPause bool // as in a snapshot.Dump
+	needsPause bool // as in an image.Image
 }
 
 // A listing is the making of a layout.

@@ -3,10 +3,10 @@ package dump
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/image"
-	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/snapshot"
 )
 
@@ -54,7 +54,7 @@ func (c *Copy) findDead(copied []image.Range, page func(addr uint64) []byte) (de
 	}
 	t := &tracing{
 		heap:  heap{arenas: c.runtime.Arenas, page: page},
-		spans: make(map[uint64]*span, snapshot.SizeOf(copied)/snapshot.PageSize), byStart: map[uint64]*span{}, live: map[uint64]bool{},
+		spans: make(map[uint64]*span, image.SizeOf(copied)/snapshot.PageSize), byStart: map[uint64]*span{}, live: map[uint64]bool{},
 		low: math.MaxUint64, allowance: tracedBytes,
 	}
 	t.eachPart(copied, func(r image.Range, s *span) {
@@ -66,11 +66,8 @@ func (c *Copy) findDead(copied []image.Range, page func(addr uint64) []byte) (de
 	if len(t.spans) == 0 || !t.addGoroutines(c.runtime) {
 		return nil
 	}
-	for _, thread := range c.Threads {
-		t.addRegisters(&thread.Registers)
-	}
-	for _, thread := range c.Parked {
-		t.addRegisters(&thread.Registers)
+	for _, thread := range slices.Concat(c.Frozen, c.Parked) {
+		t.addRegisters(&thread)
 	}
 	t.queue = append(t.queue, within(c.data, copied)...)
 	isTraced := t.search()
@@ -93,13 +90,13 @@ func (c *Copy) copyLive(from Source, l layout) error {
 		return err
 	}
 	pages := c.room.index(read)
-	traced := Copy{Dump: snapshot.Dump{Threads: from.Threads, Parked: from.Parked}, runtime: from.Runtime, data: l.data}
+	traced := Copy{Image: c.Image, runtime: from.Runtime, data: l.data}
 	dead := traced.findDead(l.wanted, func(addr uint64) []byte {
 		page := pages[addr]
 		if page != nil {
 			return page
 		}
-		if _, isWanted := snapshot.Find(l.wanted, addr); !isWanted {
+		if _, isWanted := image.Find(l.wanted, addr); !isWanted {
 			return nil
 		}
 		page = c.room.page(len(pages))
@@ -118,7 +115,7 @@ func (c *Copy) copyLive(from Source, l layout) error {
 			}
 		})
 	}
-	c.Copied, err = readPages(from, read, rest, l.away, c.room)
+	c.Memory.Ranges, err = readPages(from, read, rest, l.away, c.room)
 	return err
 }
 
@@ -169,11 +166,12 @@ func (t *tracing) addStack(low, high uint64) {
 	}
 }
 
-func (t *tracing) addRegisters(registers *trap.Registers) {
+func (t *tracing) addRegisters(registers *image.Thread) {
 	for _, word := range registers.General {
 		t.follow(word)
 	}
-	t.followAll(registers.Float[:])
+	t.followAll(registers.Float)
+	t.followAll(registers.FloatControl)
 }
 
 // search empties the queue, and reports false if that would take too long.

@@ -107,7 +107,7 @@ func canScan() bool {
 }
 
 // agree compares one page, and reports whether the snapshot has it.
-func agree(t *testing.T, kept *snapshot.Process, source Source, addr uint64, story string) (has, kernelHas bool) {
+func agree(t *testing.T, kept *target.Copy, source Source, addr uint64, story string) (has, kernelHas bool) {
 	t.Helper()
 	var got, want [page]byte
 	_, err := kept.ReadAt(got[:], int64(addr))
@@ -130,7 +130,7 @@ func TestRandomMappingsAgreeWithTheKernel(t *testing.T) {
 			source, mappings := startMappings(t, seed)
 			charged := watchCharge(t, source.PID)
 			var f file
-			kept, lacks := map[string]*snapshot.Process{}, map[string]string{}
+			kept, lacks := map[string]*target.Copy{}, map[string]string{}
 			keep := func(name string, list lister, room int) {
 				c, err := NewBuffer(room).copyOf(source, must.Get(readLayout(source, list)), Options{ForSteps: seed%2 == 0})
 				must.Succeed(t, err)

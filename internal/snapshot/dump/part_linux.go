@@ -22,19 +22,19 @@ func (c *Copy) copyPart(from Source, l layout) (err error) {
 	roots := from.Roots()
 	private := without(l.wanted, l.external)
 	var ranked [][]image.Range
-	if snapshot.SizeOf(private) > room {
+	if image.SizeOf(private) > room {
 		from.Roots = func() []image.Range { return roots }
-		c.Copied = reach(from, l, r.prefix(min(searchedBytes, r.size()/2)))
+		c.Memory.Ranges = reach(from, l, r.prefix(min(searchedBytes, r.size()/2)))
 		ranked, private = rankPrivate(from, private, room)
 	}
 	left := room - uint64(c.Size())
 	rooted := within(l.external, pagesOf(roots))
-	taken := image.Merge(slices.Clone(c.Copied))
+	taken := image.Merge(slices.Clone(c.Memory.Ranges))
 	searched := taken
 	for _, pages := range append(ranked, private, rooted, shortestFirst(l.external)) {
 		taken = image.Merge(append(takeNew(pages, taken, &left), taken...))
 	}
-	if c.Copied, err = readPages(from, c.Copied, without(taken, searched), l.away, r); err != nil {
+	if c.Memory.Ranges, err = readPages(from, c.Memory.Ranges, without(taken, searched), l.away, r); err != nil {
 		return err
 	}
 	since := fmt.Sprintf("since its host lends snapshots %d MiB at a time", len(r.memory)>>20)
@@ -42,10 +42,10 @@ func (c *Copy) copyPart(from Source, l layout) (err error) {
 		since = "since the copies before it could not leave its host"
 	}
 	if len(without(private, taken)) > 0 {
-		c.Lacks = fmt.Sprintf("only the %.1f MiB that matter most to its request were copied, of %d MiB, %s", float64(c.Size())/(1<<20), snapshot.SizeOf(l.wanted)>>20, since)
+		c.Lacks = fmt.Sprintf("only the %.1f MiB that matter most to its request were copied, of %d MiB, %s", float64(c.Size())/(1<<20), image.SizeOf(l.wanted)>>20, since)
 	} else if len(without(l.external, taken)) > 0 {
 		c.Lacks = fmt.Sprintf("only %.1f MiB of the %d MiB in its shared memory and mapped files were copied, %s",
-			float64(snapshot.SizeOf(within(l.external, taken)))/(1<<20), snapshot.SizeOf(l.external)>>20, since)
+			float64(image.SizeOf(within(l.external, taken)))/(1<<20), image.SizeOf(l.external)>>20, since)
 	}
 	return nil
 }
@@ -113,7 +113,7 @@ func goroutinePages(from Source, private []image.Range, most uint64) []image.Ran
 		return nil
 	}
 	pages := pagesOf(slices.DeleteFunc(from.Goroutines(most), func(r image.Range) bool { return r.Addr >= endOfMemory }))
-	if snapshot.SizeOf(pages) > most {
+	if image.SizeOf(pages) > most {
 		return nil
 	}
 	return within(pages, private)

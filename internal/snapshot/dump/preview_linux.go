@@ -1,32 +1,34 @@
 package dump
 
 import (
-	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/target"
 )
 
 // A Preview reads, straight from a fork, what a copy of that fork will have. So nobody has to wait for the copy.
 // It still has the garbage that the copy leaves out.
 type Preview struct {
-	snapshot.Dump
+	image.Image
 	glance *Glance
 }
 
 // Preview returns nil for a glance that must be copied at once: it has no fork that is sure to last, or only a part of it fits in the buffer.
-func (b *Buffer) Preview(g *Glance) *Preview {
+func (b *Buffer) Preview(g *Glance, still target.Standstill) *Preview {
 	if g.fork == nil || g.from.Roots != nil {
 		return nil
 	}
 	l, err := g.listed()
-	if err != nil || snapshot.SizeOf(l.wanted) > uint64(b.size()) { // the copy meets any error again
+	if err != nil || image.SizeOf(l.wanted) > uint64(b.size()) { // the copy meets any error again
 		return nil
 	}
-	return &Preview{snapshot.Dump{Copied: l.wanted, Zero: l.zero, Mapped: l.mapped, Lacks: l.lacks, NeedsPause: l.needsPause}, g}
+	p := &Preview{l.image(Source{Still: still, isBesideServices: true}), g}
+	p.Memory.Ranges = l.wanted
+	return p
 }
 
-// ReadAt is as a Copy's. What it gives can be trusted only if Check then succeeds.
+// ReadAt is as a Copy's. What it gives can be trusted only if CheckFork then succeeds.
 func (p *Preview) ReadAt(buf []byte, addr int64) (int, error) {
-	pages, found := snapshot.Find(p.Copied, uint64(addr))
+	pages, found := image.Find(p.Memory.Ranges, uint64(addr))
 	if !found {
 		return 0, target.ErrNotCaptured
 	}
@@ -37,8 +39,8 @@ func (p *Preview) ReadAt(buf []byte, addr int64) (int, error) {
 	return n, nil
 }
 
-// Check fails if the fork has lost its memory.
-func (p *Preview) Check() error {
+// CheckFork fails if the fork has lost its memory.
+func (p *Preview) CheckFork() error {
 	if !p.glance.fork.isWhole() {
 		return ErrForkGone
 	}

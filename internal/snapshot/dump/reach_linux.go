@@ -97,7 +97,7 @@ func (s *search) addPointers(data []byte) {
 		if addr < s.wanted[0].Addr {
 			continue
 		}
-		if _, found := snapshot.Find(s.wanted, addr); !found {
+		if _, found := image.Find(s.wanted, addr); !found {
 			continue
 		}
 		size := uint64(objectBytes)
@@ -144,7 +144,7 @@ func (s *search) page(addr uint64) *searchedPage {
 		return p
 	}
 	p := new(searchedPage)
-	if _, wanted := snapshot.Find(s.wanted, addr); wanted && s.count*snapshot.PageSize < s.room.size() && s.limit.Work(budget.ReadSteps) {
+	if _, wanted := image.Find(s.wanted, addr); wanted && s.count*snapshot.PageSize < s.room.size() && s.limit.Work(budget.ReadSteps) {
 		s.pages[addr] = p
 		if _, err := s.from.Memory.ReadAt(s.room.page(s.count), int64(addr)); err == nil {
 			p.data, s.copied, s.count = s.room.page(s.count), add(s.copied, pageAt(addr)), s.count+1

@@ -43,7 +43,7 @@ func readPages(from Source, had, pages, away []image.Range, r *room) ([]image.Ra
 	if from.isBesideServices {
 		reads.SetLimit(1)
 	}
-	offset := int(snapshot.SizeOf(had))
+	offset := int(image.SizeOf(had))
 	start := func(ranges []image.Range, read func([]piece) error) {
 		var batch []piece
 		for i, part := range ranges {
@@ -70,7 +70,7 @@ func readPages(from Source, had, pages, away []image.Range, r *room) ([]image.Ra
 		return all, nil
 	}
 	return r.keep(all, func(addr uint64, _ int) bool {
-		_, lacks := snapshot.Find(unreadable, addr)
+		_, lacks := image.Find(unreadable, addr)
 		return !lacks
 	}), nil
 }
