@@ -24,15 +24,15 @@ func grpcTransportPlan(files fileSet) plan {
 	client, server := "Stream", "Stream"
 	holds := []hook{
 		{in: "http2Server.Write", at: entry, code: "$0.lullHold()"},
-		{in: "http2Server.WriteStatus", at: entry, code: "lullAnswer($1); $0.lullHold()"},
+		{in: "http2Server.WriteStatus", at: entry, code: "$0.lullAnswer($1); $0.lullHold()"},
 		{in: "serverHandlerTransport.Write", at: entry, code: "$0.lullHold()"},
-		{in: "serverHandlerTransport.WriteStatus", at: entry, code: "lullAnswer($1); $0.lullHold()"},
+		{in: "serverHandlerTransport.WriteStatus", at: entry, code: "$0.lullAnswer($1); $0.lullHold()"},
 	}
 	if files.has("server_stream.") {
 		client, server = "ClientStream", "ServerStream"
 		holds = []hook{
 			{in: "ServerStream.Write", at: entry, code: "$recv.lullHold()"},
-			{in: "ServerStream.WriteStatus", at: entry, code: "lullAnswer($0); $recv.lullHold()"},
+			{in: "ServerStream.WriteStatus", at: entry, code: "$recv.lullAnswer($0); $recv.lullHold()"},
 		}
 	}
 	const decoder = "$recv.framer.fr.ReadMetaHeaders"

@@ -18,15 +18,22 @@ var grpcHandlers = plan{
 var runtimeHandlers = plan{added: []string{"runtime_handlers.go"}}
 
 var http1Handlers = plan{hooks: []hook{
+	{in: "response", at: lastField, code: "lull lullServer"},
+	{in: "conn.readRequest", at: after("response"), code: "$lhs.lull = lullThisServer()"},
 	{in: "response.WriteHeader", at: entry, code: reply},
 	{in: "Error", at: entry, code: "lullComplain($2, $1)"},
+	{in: "Error", at: after("Fprintln"), code: "lullComplained()"},
 }}
 
 // reply is for a function that is given an HTTP status. Only the first counts.
-const reply = "if $0 >= 500 && !$recv.wroteHeader { lullAnswer($0) }; lullReply()"
+const reply = "if $0 >= 500 && !$recv.wroteHeader { $recv.lull.Answer($0) }; lullReply()"
 
-func http2Handlers(prefix string) hook {
-	return hook{in: prefix + "responseWriterState.writeHeader", at: entry, code: reply}
+func http2Handlers(prefix string) []hook {
+	return []hook{
+		{in: prefix + "responseWriterState", at: lastField, code: "lull lullServer"},
+		{in: prefix + "serverConn.runHandler", at: entry, code: "$0.rws.lull = lullThisServer()"},
+		{in: prefix + "responseWriterState.writeHeader", at: entry, code: reply},
+	}
 }
 
 func (p plan) and(other plan) plan {

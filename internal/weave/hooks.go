@@ -27,7 +27,7 @@ func (files fileSet) has(prefix string) bool {
 func planFor(importPath string, files fileSet) (plan, bool) {
 	switch importPath {
 	case "runtime":
-		return runtimePlan.with(keepHooks...).and(runtimeHandlers).and(channelPlan).and(listingPlan).withSyscalls(files), true
+		return runtimePlan.with(keepHooks...).and(runtimeHandlers).and(channelPlan).and(listingPlan).and(runtimeUploads).withSyscalls(files), true
 	case "syscall":
 		return syscallPlan, files.has("syscall_linux_amd64.")
 	case "sync":
@@ -36,6 +36,10 @@ func planFor(importPath string, files fileSet) (plan, bool) {
 		return fmtPlan, true
 	case "google.golang.org/grpc/status":
 		return grpcStatusPlan, true
+	case "io":
+		return ioPlan, true
+	case "connectrpc.com/connect", "github.com/bufbuild/connect-go":
+		return connectPlan, true
 	case "reflect":
 		return plan{added: []string{"reflect.go"}}, true
 	case "net":

@@ -119,9 +119,15 @@ func lullPick(in *lullInbound, fields []hpack.HeaderField) *lullInbound {
 }
 
 // lullAnswer takes a call's status. Another goroutine that uses a stream may write one too, and its handler's then follows.
-func lullAnswer(answer *status.Status) {
+func (s *lullServerStream) lullAnswer(answer *status.Status) {
 	if runtime.LullAwaitsErrors() && answer.Code() != 0 && runtime.LullIsHandler() {
 		runtime.LullFail(int(answer.Code()), answer.Code().String(), answer.Message())
+		if s.lull.Context == nil {
+			return
+		}
+		if outer, ok := s.lull.Context.Value(runtime.LullKey{}).(*lullInbound); ok { // under Server.ServeHTTP
+			runtime.LullFailNested(outer)
+		}
 	}
 }
 

@@ -62,7 +62,7 @@ func init() {
 	runtime.LullKnowRequests((*Request)(nil), unsafe.Offsetof(Request{}.ctx))
 }
 
-// LullServe makes this goroutine the request's handler. Its result is for runtime.LullServed.
+// LullServe makes this goroutine the request's handler. Its result is for LullServed.
 func LullServe(req *Request) bool {
 	if !runtime.LullActive() || runtime.LullIsHandler() {
 		return false
@@ -100,6 +100,11 @@ func lullPick(in *runtime.LullInbound, req *Request) *runtime.LullInbound {
 		for name := range req.Trailer {
 			picker.Header("trailer", name)
 		}
+		if body, ok := req.Body.(interface{ LullRemoved() [][2]string }); ok {
+			for _, field := range body.LullRemoved() {
+				picker.Header(field[0], field[1])
+			}
+		}
 		for name, values := range req.Header {
 			for _, value := range values {
 				picker.Header(name, value)
@@ -113,6 +118,8 @@ func lullPick(in *runtime.LullInbound, req *Request) *runtime.LullInbound {
 }
 
 func lullComplain(code int, text string) { runtime.LullComplain(code, text) }
+
+func lullComplained() { runtime.LullComplained() }
 
 // lullInboundOf returns the request that a server made req for, or nil.
 func lullInboundOf(req *Request) *runtime.LullInbound {
@@ -135,8 +142,17 @@ func lullAct(in *runtime.LullInbound) *runtime.LullInbound { return runtime.Lull
 
 func lullActed(before *runtime.LullInbound) { runtime.LullActed(before) }
 
+// These three are for the hooks of libraries that have handlers.
+
+func LullActsFor(req *Request) *runtime.LullInbound { return lullActsFor(req) }
+
+func LullAct(in *runtime.LullInbound) *runtime.LullInbound { return lullAct(in) }
+
+func LullActed(before *runtime.LullInbound) { lullActed(before) }
+
 func lullHijack(req *Request) {
 	if in := lullInboundOf(req); in != nil {
+		runtime.LullHold(in) // the handler will write its reply past the other hooks
 		labels := lullLabelsIn(req.Header)
 		runtime.LullHijack(in, labels.Tag(0))
 	}
@@ -146,7 +162,7 @@ func lullHijack(req *Request) {
 type lullHandler struct{ Handler }
 
 func (h lullHandler) ServeHTTP(w ResponseWriter, req *Request) {
-	defer runtime.LullServed(LullServe(req))
+	defer LullServed(w, LullServe(req))
 	h.Handler.ServeHTTP(w, req)
 }
 
@@ -168,20 +184,46 @@ func lullIsSocket(conn net.Conn) (is bool) {
 	return false
 }
 
+// lullTrip is what a connection's writer is given of a call.
+type lullTrip struct {
+	lullCall // comes first, so that the call which the writer carries leads here
+	upload   *runtime.LullUpload
+}
+
+// begin starts the call. One whose body is a stream is open from the start, so that it can note who writes that.
+func (t *lullTrip) begin(req *Request) (outer runtime.LullCall) {
+	if req.outgoingLength() >= 0 {
+		return t.lullCall.begin(req.Context())
+	}
+	outer = t.open(req.Context(), true)
+	t.upload = runtime.LullNewUpload()
+	return outer
+}
+
 func (c *lullConn) carry(req *transportRequest) {
 	if c.isSocket {
 		runtime.LullCarry(&req.lull.call)
 	}
 }
 
-// lullWriteToken writes the header of the call that this goroutine carries, and returns
+// lullCarriedTrip takes the call that this goroutine carries. It returns nil if there is none.
+func lullCarriedTrip() *lullTrip { return (*lullTrip)(unsafe.Pointer(runtime.LullCarried())) }
+
+func (t *lullTrip) uploading() *runtime.LullUpload {
+	if t == nil {
+		return nil
+	}
+	return t.upload
+}
+
+// writeToken writes the call's own header, if there is a call, and returns
 // the rest to write. The writer keeps any error, and the next header's write returns it.
-func lullWriteToken(w io.Writer, header Header) Header {
-	call := runtime.LullCarried()
+func (t *lullTrip) writeToken(w io.Writer, header Header) Header {
 	buffered, ok := w.(*bufio.Writer)
-	if !ok || call == nil || call.ID == 0 {
+	if !ok || t == nil || t.call.ID == 0 {
 		return header
 	}
+	call := &t.call
 	if len(header) > 0 && lullHasToken(header) {
 		if lullSigns(header, runtime.LullField) {
 			return header
@@ -212,16 +254,21 @@ func lullWithoutState(header Header) Header {
 
 // lullAnswered keeps the call open for as long as its response has a body.
 func lullAnswered(outer runtime.LullCall, pc *persistConn, req *transportRequest, resp **Response) {
+	req.lull.upload.Answered()
 	// With no response, the connection's reader may yet write lullBody.
 	if *resp != nil && req.lullBody != nil && runtime.LullActive() {
 		body := req.lullBody
-		runtime.LullKeepOpen(false)
+		if req.lull.upload == nil {
+			runtime.LullKeepOpen(false)
+		}
 		body.lull.call = runtime.LullCurrent()
 		pc.mu.Lock()
 		if pc.lull.body = body.lull; pc.closed != nil {
 			body.lull.close()
 		}
 		pc.mu.Unlock()
+	} else {
+		req.lull.close()
 	}
 	runtime.LullEnd(outer)
 }

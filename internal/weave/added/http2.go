@@ -4,11 +4,49 @@ package http2
 
 // Added to each of the copies of HTTP/2: in net/http and in x/net.
 
-import "runtime"
+import (
+	"io"
+	"runtime"
+)
 
 func lullReply() { runtime.LullReply() }
 
-func lullAnswer(code int) { runtime.LullAnswerHTTP(code, "") }
+type (
+	lullServer = runtime.LullServer
+	lullUpload = runtime.LullUpload
+)
+
+func lullThisServer() lullServer { return runtime.LullThisServer() }
+
+// lullIsRemoved reports whether the server may take a field out of a request's header, where a selector would look for it.
+func lullIsRemoved(name string) bool { return name == "expect" || name == "trailer" }
+
+func lullNewUpload() *lullUpload { return runtime.LullNewUpload() }
+
+// lullOpened ends the round trip that has opened a stream.
+func lullOpened(outer runtime.LullCall, upload **lullUpload) {
+	(*upload).Answered()
+	runtime.LullEnd(outer)
+}
+
+// lullWatched returns a request's body, whose reads will note their writers if it is a stream.
+func lullWatched(body io.ReadCloser, upload *lullUpload) io.ReadCloser {
+	if upload == nil {
+		return body
+	}
+	return lullWatchedBody{body, upload}
+}
+
+type lullWatchedBody struct {
+	io.ReadCloser
+	upload *lullUpload
+}
+
+func (b lullWatchedBody) Read(to []byte) (int, error) {
+	b.upload.BeginRead()
+	defer b.upload.EndRead()
+	return b.ReadCloser.Read(to)
+}
 
 // lullWriter is the call whose headers a connection is writing, if it sends a token.
 type lullWriter struct {

@@ -6,6 +6,7 @@ package runtime
 
 import (
 	"internal/bytealg"
+	"internal/runtime/atomic"
 	"internal/stringslite"
 	"unsafe"
 )
@@ -13,20 +14,34 @@ import (
 // lullHasAnswers is set once any goroutine has a LullAnswer.
 var lullHasAnswers bool
 
-// LullAwaitsErrors reports whether the other functions here are of any use.
-func LullAwaitsErrors() bool {
-	return lullCore.Wanted&LullWantsErrors != 0 && getg().lull.Serving != nil
+func lullWantsErrors() bool { return lullCore.Wanted&LullWantsErrors != 0 }
+
+// LullAwaitsErrors reports whether a failure of this goroutine's request is of any use.
+func LullAwaitsErrors() bool { return lullWantsErrors() && getg().lull.Serving != nil }
+
+// AwaitsOwnErrors is LullAwaitsErrors for a goroutine that runs a handler.
+func (LullMessages) AwaitsOwnErrors() bool { return LullAwaitsErrors() && lullRunsHandler(getg()) }
+
+func lullRunsHandler(gp *g) bool { return gp.lull.Record.Handler || gp.lull.Acting }
+
+// lullMayAnswer reports whether this goroutine should note its errors. A pool's worker serves no request, and yet may answer one.
+func lullMayAnswer() bool {
+	gp := getg()
+	return lullWantsErrors() && (gp.lull.Serving != nil || gp.lull.Sheltered == 0)
 }
 
-// lullAnswer returns this goroutine's own, for its request.
+// lullAnswer returns this goroutine's own. No other goroutine touches it.
 func lullAnswer() *LullAnswer {
 	gp := getg()
-	r := gp.lull.Record
+	r, id := gp.lull.Record, uint64(0)
 	if r.Answer == nil {
 		r.Answer, lullHasAnswers = new(LullAnswer), true
 	}
-	if r.Answer.For != gp.lull.Serving.ID {
-		*r.Answer = LullAnswer{For: gp.lull.Serving.ID}
+	if gp.lull.Serving != nil {
+		id = gp.lull.Serving.ID
+	}
+	if r.Answer.For != id {
+		*r.Answer = LullAnswer{For: id}
 	}
 	return r.Answer
 }
@@ -38,27 +53,51 @@ func LullKeepRequest(request any) {
 	}
 }
 
-// A lullComplaint is an answer that one goroutine has given, and another will send. It never changes.
+// A lullComplaint is what any goroutine has told a request's handler of its failure. It never changes.
 type lullComplaint struct {
+	// LullAnswer is one that was given with this code, and that the handler's goroutine will send. It has Failed instead once the failure is reported.
 	LullAnswer
 	code int
+	// isNested says that a gRPC server inside the handler has reported the status in the trailers.
+	isNested bool
+}
+
+// lullTell leaves a complaint with a request's handler, unless that request's failure has been reported. It returns the one before, if that was for the same request.
+func lullTell(in *LullInbound, complaint *lullComplaint) (before lullComplaint) {
+	slot := &lullPrivateOf((*g)(unsafe.Pointer(in.Handler))).complaint
+	for complaint.For = in.ID; ; {
+		old := slot.Load()
+		if before = (lullComplaint{}); old != nil && old.For == in.ID {
+			before = *old
+		}
+		if before.Failed || slot.CompareAndSwap(old, complaint) {
+			return before
+		}
+	}
 }
 
 // LullComplain notes the text that will follow an HTTP status.
 func LullComplain(code int, text string) {
-	if !lullIsServerError(code) || !LullAwaitsErrors() {
+	if !lullIsServerError(code) || !lullMayAnswer() {
 		return
 	}
 	answer := lullAnswer()
 	answer.Complaint = text
 	if gp := getg(); gp.lull.Acting && lullIsServed(gp.lull.Serving) {
-		lullPrivateOf((*g)(unsafe.Pointer(gp.lull.Serving.Handler))).complaint.Store(&lullComplaint{*answer, code})
+		lullTell(gp.lull.Serving, &lullComplaint{LullAnswer: *answer, code: code})
+	}
+}
+
+// LullComplained says that the text has been written. A worker's next status may be for another request.
+func LullComplained() {
+	if gp := getg(); lullHasAnswers && gp.lull.Record.Answer != nil && !lullRunsHandler(gp) {
+		gp.lull.Record.Answer.Complaint = ""
 	}
 }
 
 // MadeError notes where this goroutine has made an error. A handler that returns one has left that line by the time it is answered.
 func (LullMessages) MadeError(text string) {
-	if LullAwaitsErrors() {
+	if lullMayAnswer() {
 		lullNoteError(text)
 	}
 }
@@ -126,19 +165,85 @@ func LullAnswerHTTP(code int, text string) {
 	}
 }
 
-// LullFail reports the failure of this goroutine's request, once. LullAwaitsErrors must be true.
-//
-//go:noinline
-func LullFail(code int, name, message string) {
-	answer, own := lullAnswer(), lullPrivateOf(getg())
-	if answer.Failed {
+// A LullServer is the goroutine on which a server calls a handler. A response has it, so that any goroutine which writes that finds its request.
+type LullServer struct{ gp *g }
+
+// LullThisServer returns this goroutine.
+func LullThisServer() LullServer { return LullServer{getg()} }
+
+// Answer is called with the status of the response.
+func (s LullServer) Answer(code int) {
+	if !lullIsServerError(code) || !lullWantsErrors() || s.gp == nil {
 		return
 	}
-	if handed := own.complaint.Load(); handed != nil && handed.For == answer.For && handed.code == code {
-		*answer = handed.LullAnswer
+	if in := lullServingOf(s.gp); in != nil {
+		lullFail(in, code, lullDecimal(code), "")
 	}
-	asked := own.Asked
-	answer.Failed = true
+}
+
+func lullServingOf(gp *g) *LullInbound {
+	return (*LullInbound)(atomic.Loadp(unsafe.Pointer(&gp.lull.Serving)))
+}
+
+// FailHTTP is LullFail for a call's error that is sent as any HTTP status.
+func (LullMessages) FailHTTP(code int, message string) { LullFail(code, lullDecimal(code), message) }
+
+// FailRPC is LullFail for a gRPC status.
+func (LullMessages) FailRPC(code int, message string) {
+	names := [...]string{
+		"OK", "Canceled", "Unknown", "InvalidArgument", "DeadlineExceeded", "NotFound", "AlreadyExists", "PermissionDenied", "ResourceExhausted",
+		"FailedPrecondition", "Aborted", "OutOfRange", "Unimplemented", "Internal", "Unavailable", "DataLoss", "Unauthenticated",
+	}
+	if code < len(names) {
+		LullFail(code, names[code], message)
+	} else {
+		LullFail(code, "Code("+lullDecimal(code)+")", message)
+	}
+}
+
+// LullFailByTrailer is FailRPC for a status that this goroutine's handler has left in its reply.
+func LullFailByTrailer(code int, message string) {
+	gp := getg()
+	if told := lullPrivateOf(gp).complaint.Load(); told == nil || told.For != gp.lull.Serving.ID || !told.isNested {
+		LullMessages{}.FailRPC(code, message)
+	}
+}
+
+// LullFailNested says that a gRPC server inside a request's handler has reported its own failure.
+func LullFailNested(outer *LullInbound) {
+	if lullIsServed(outer) {
+		lullTell(outer, &lullComplaint{isNested: true})
+	}
+}
+
+// LullFail reports the failure of this goroutine's request. LullAwaitsErrors must be true.
+func LullFail(code int, name, message string) { lullFail(getg().lull.Serving, code, name, message) }
+
+// lullFail reports a request's failure, once, on whichever goroutine answers it.
+//
+//go:noinline
+func lullFail(in *LullInbound, code int, name, message string) {
+	handler := (*g)(unsafe.Pointer(in.Handler))
+	if handler == nil {
+		return
+	}
+	asked, request := handler.lull.Record.Asked, lullPrivateOf(handler).request
+	if lullServingOf(handler) != in { // it has returned, and may have been changing those two
+		return
+	}
+	told := lullTell(in, &lullComplaint{LullAnswer: LullAnswer{Failed: true}})
+	if told.Failed {
+		return
+	}
+	gp, answer := getg(), lullAnswer()
+	if told.code == code && gp == handler {
+		answer = &told.LullAnswer
+	}
+	// The response proves whom this goroutine works for, whatever it did before. So the hit has that request's tag, picks and callers.
+	was, wasHandler := gp.lull, gp.lull.Record.Handler
+	if gp != handler {
+		gp.lull.Serving, gp.lull.Tag, gp.lull.Acting, gp.lull.Record.Handler = in, in.Token.Tag, true, false
+	}
 	if message == "" {
 		message = answer.Complaint
 	}
@@ -149,7 +254,11 @@ func LullFail(code int, name, message string) {
 		if size > 0 && text != "" {
 			size += copy(summary[size:], separator)
 		}
-		size += copy(summary[size:], text[:min(len(text), longest)])
+		kept := min(len(text), longest)
+		for kept < len(text) && kept > longest-3 && text[kept]&0xC0 == 0x80 { // inside a character of UTF-8
+			kept--
+		}
+		size += copy(summary[size:], text[:kept])
 		if len(text) > longest {
 			size += copy(summary[size:], "…")
 		}
@@ -163,7 +272,11 @@ func LullFail(code int, name, message string) {
 	} else {
 		add("; its handler is ", lullHandlerName()) // which has returned, so the stack lacks it
 	}
-	lullHandlerError(unsafe.String(&summary[0], size), code, message, asked.Path, own.request)
+	lullHandlerError(unsafe.String(&summary[0], size), code, message, asked.Path, request)
+	if gp != handler {
+		gp.lull.Serving, gp.lull.Tag, gp.lull.Acting, gp.lull.Record.Handler = was.Serving, was.Tag, was.Acting, wasHandler
+	}
+	answer.Complaint = ""
 }
 
 // lullHandlerError is a place for a breakpoint.

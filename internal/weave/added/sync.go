@@ -23,3 +23,10 @@ const (
 	LullHeader, LullField = runtime.LullHeader, runtime.LullField
 	LullShortLen          = runtime.LullShortLen
 )
+
+// These are for package io and connect-go.
+type (
+	LullInbound    = runtime.LullInbound
+	LullPipeWriter = runtime.LullPipeWriter
+	LullUpload     = runtime.LullUpload
+)

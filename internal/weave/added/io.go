@@ -1,0 +1,13 @@
+//go:build ignore
+
+package io
+
+import "sync"
+
+// An io.Pipe tells the transport that reads a request's body from it who has written the bytes.
+
+type lullWriter = sync.LullPipeWriter
+
+func lullThisWriter() lullWriter { return sync.Lull.PipeWriter() }
+
+func lullTakeUpload() *sync.LullUpload { return sync.Lull.TakeUpload() }
