@@ -10,7 +10,6 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
 )
@@ -33,5 +32,7 @@ func TestAMessageThatWaitedForAReaderKeepsItsOrder(t *testing.T) {
 		before = slices.IndexFunc(list.Hits, func(hit api.Hit) bool { return hit.Function == "main.leaf" })
 		return before >= 0
 	})
-	knownbug.Expect(t, "waiting-message-is-overtaken", unlessZero(before, "later hits are listed before it"))
+	if before > 0 {
+		t.Errorf("%d later hits are listed before it", before)
+	}
 }

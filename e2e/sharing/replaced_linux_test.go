@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"lull.example/lull/e2e/rig"
-	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/fleettest"
@@ -26,8 +25,7 @@ func (c counters) countToTwo(flags ...string) {
 // storeHit makes that pass, and waits until its host has stored it.
 func (c counters) storeHit(t *testing.T) {
 	<-c.send(0, "due", "")
-	dir := members.RunDir(rig.Must(os.ReadFile(home.Home(c.Hosts[0].Home).LastRunDir())))
-	awaitOnDisk(t, dir.LossesFile(), `"waiting":{"1":1}`)
+	awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), `"pass":3}`) // its place in the count
 }
 
 func (c counters) passUntilHit(address string) {

@@ -223,18 +223,21 @@ func (a *agent) openPasses() error {
 	a.outbox.Watcher, a.hits.began = a.hits, a.page.Real()
 	a.hits.ahead.send = a.session.KeepElsewhere
 	a.hits.unread, err = unread.Open(unread.Config{
-		DB: a.db, Read: a.readPasses, List: a.hits.listRead, Listed: a.outbox.PassesChanged.Broadcast, Retry: uplink.RetryPause,
-		Fleet:   func() string { return a.orders.Get().Fleet },
-		Backlog: func(now losses.Backlog) { a.losses.NoteBacklog(losses.Unread, now) },
-		Report:  a.hits.report, Undecided: a.hits.undecided, Dropped: a.hits.dropped, Left: a.hits.Left,
-		Last: a.losses.LastBacklog(losses.Unread), Losses: a.losses, Tested: func(breakpoint int) { a.counts.Recheck(breakpoint) },
+		DB: a.db, Read: a.readPasses, List: a.hits.listRead, Retry: uplink.RetryPause,
+		Fleet:     func() string { return a.orders.Get().Fleet },
+		Undecided: a.hits.undecided, Dropped: a.hits.dropped, Ending: a.hits.Ending, Left: a.hits.Left,
+		Tested: func(breakpoint int) { a.counts.Recheck(breakpoint) },
 	})
+	if err != nil {
+		return err
+	}
+	a.hits.recoverWaiting()
 	a.counts = counts.New(counts.Config{
 		Dir: a.dir, Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,
 		Unread: a.hits.unread.HasUncounted, Parked: a.parked.HasAt, Now: a.page.Real, Losses: a.losses, Busy: a.governor.Busy,
-		Untested: a.hits.unread.Untested, FleetTime: a.fleetNow,
+		Untested: a.hits.unread.Untested, FleetTime: a.fleetTimeAt, MayPass: a.hits.mayPass, Reporting: a.hits.reporting,
 	})
-	return err
+	return nil
 }
 
 // signOff prepares the host to go on with no agent. Its members stay armed, and their rings keep the hits for the next one.

@@ -50,7 +50,10 @@ func (a *hitService) stop(p *visit) (refusal string) {
 	} else {
 		p.noteRequest(traced, tracePatience)
 	}
-	ruling, err := uplink.Insist(p.Context(), &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: p.record, At: p.At(), Origin: originOf(traced.Chain)})
+	p.settleDoubt(p.Context(), stopCertainty)
+	announced := p.record
+	announced.NoteDoubt()
+	ruling, err := uplink.Insist(p.Context(), &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: announced, At: p.At(), Origin: originOf(traced.Chain)})
 	switch {
 	case err == nil && ruling.Pause == 0:
 		if p.record.LetGo = ruling.LetGo; ruling.Rest > 0 {
@@ -112,9 +115,10 @@ func (a *hitService) listSnapshot(p *visit) {
 	defer a.storing.Add(-1)
 	p.record.Kind = api.HitSnapshot
 	done := p.yieldWhileSlow("its snapshot")
-	record := a.withOutcome(p.record, hostapi.AwaitSnapshot)
+	p.record = a.withOutcome(p.record, hostapi.AwaitSnapshot)
+	p.settleDoubt(a.ctx, otherCertainty)
 	done()
-	p.record = record
+	record := p.record
 	a.list(p)
 	if record.Storing {
 		a.storing.Add(1)

@@ -73,7 +73,7 @@ func (a *hitService) capture(p *visit) {
 	longest := p.longestDelay()
 	depth, line := p.Member.Shown(p.Hit)
 	key := shotKey{member: p.Member, park: p.Park, size: p.intent.CaptureSize, depth: depth, line: line, logs: p.intent.Log != "", selector: p.intent.Selector()}
-	if p.state.NeedsVerdict() || p.intent.Counts() && !p.state.Qualifies() || len(p.needs.Values)+len(a.lacks.of(p)) > 0 {
+	if p.state.NeedsVerdict() || p.counting != nil || len(p.needs.Values)+len(a.lacks.of(p)) > 0 {
 		key.breakpoint = p.Breakpoint
 	}
 	defer p.yieldWhileSlow("its callers")()
@@ -156,26 +156,6 @@ func (a *hitService) shoot(p *visit, s *shot) {
 	}
 	p.placeEarly(s)
 	s.stack = append(s.stack, callers.above(m.Chain)()...)
-}
-
-// placeEarly gives a pass its place in a count if its own process's copy shows that it has one, since its callers may be slow.
-// If only the reader's queue can tell, other hosts' passes are kept waiting for that.
-func (p *visit) placeEarly(s *shot) {
-	if !p.intent.Counts() || p.state.Qualifies() {
-		return
-	}
-	state, record := p.state, p.record
-	if state.Captured(p.whose(s.chain, s.unproven), false); s.reading != nil {
-		state.Read(s.reading.Met, s.reading.Problem)
-	}
-	p.hits.counts.Unnumbered(p.intent, &record)
-	switch {
-	case state.Qualifies() && p.counting.await(testPatience):
-		p.hits.counts.Place(&record, func(c *trap.Counter) uint64 { return p.Member.Traps.Count(p.Hit, c) })
-		p.endCountTurn()
-	case p.counting != nil && state.Next() == pass.Ask:
-		p.hits.unread.Expect(&record)
-	}
 }
 
 func (p *visit) copyOptions() copier.Options {

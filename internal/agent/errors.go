@@ -28,5 +28,5 @@ func (v *visit) countError() {
 	defer v.prolongPark()()
 	ctx, cancel := context.WithTimeout(v.Context(), errorCountTimeout)
 	defer cancel()
-	v.countWithin(ctx)
+	v.countWithin(ctx, ctx)
 }

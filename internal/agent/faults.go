@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/inject/trap/cond"
 )
 
-// A pass on which a condition has no value is counted under its reason, for the owner. So is one whose request is not found.
+// A pass on which a condition has no value is listed as undecided, with its reason. So is one whose request is not found.
 
 // faultScan is how soon a stub's faults are noticed. They ring no bell.
 const faultScan = 200 * time.Millisecond
@@ -22,7 +24,7 @@ func (a *hitService) countFaults(m *members.Member, exited bool) (conditional bo
 		if conditional = true; due {
 			m.Ring.FaultsSeen = now
 			a.losses.Faulted(m.Incarnation, id, m.Traps.FaultsOf(uint32(id), a.orders.Edition(id, intent)))
-			a.losses.Unlisted(sourceOf(m), id, m.Traps.UnlistedFaults(uint32(id)))
+			a.listFaults(m, id)
 		}
 	}
 	return conditional
@@ -35,8 +37,21 @@ func (a *hitService) countLastFaults(match func(breakpoint int) bool) {
 	for _, id := range a.orders.KnownIDs() {
 		for _, m := range a.members.All() {
 			if m.Traps != nil && match(id) {
-				a.losses.Unlisted(sourceOf(m), id, m.Traps.UnlistedFaults(uint32(id)))
+				a.listFaults(m, id)
 			}
 		}
 	}
+}
+
+// listFaults puts the faults for which a stub wrote no entries in runs. The stub sums those up over all of a breakpoint's conditions.
+func (a *hitService) listFaults(m *members.Member, id int) {
+	unlisted := m.Traps.UnlistedFaults(uint32(id))
+	intent, _ := a.orders.Intent(id)
+	present, isArmed := m.Traps.FaultsOf(uint32(id), a.orders.Edition(id, intent)), !intent.Disabled && !intent.Spent
+	a.losses.Unlisted(sourceOf(m), id, unlisted, func(fault cond.Fault) string {
+		if isArmed && present[fault] == 0 {
+			return "an earlier one"
+		}
+		return hitlog.ConditionKey(intent.Condition)
+	})
 }

@@ -2,10 +2,10 @@ package agent
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
-	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
@@ -23,7 +23,7 @@ func (a *hitService) callBack(ctx context.Context, none api.None) (heldUp []int,
 	if _, err := uplink.Insist(ctx, &a.uplink, hostapi.Echo, none); err != nil {
 		return nil, err
 	}
-	heldUp = slices.Concat(a.losses.WaitingIn(losses.Unread), a.outbox.UnjudgedSince(a.fleetNow().Add(-heldUpAge)))
+	heldUp = slices.Concat(slices.Collect(maps.Keys(a.unread.Waiting())), a.outbox.UnjudgedSince(a.fleetNow().Add(-heldUpAge)))
 	if len(heldUp) == 0 && a.outbox.Undelivered() < floodHits { // the last of them may have just left for the coordinator
 		sending, cancel := context.WithTimeout(ctx, lastHitsTimeout)
 		defer cancel()

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,10 +36,10 @@ type hitService struct {
 	replyHolds  delay.Holds[heldReply]
 	lastCount   atomic.Uint64 // how many that ring had
 	lacks       lacks
-	countOrder  countOrder
 	ahead       ahead
 	senders     senderCopies
 	retained    retained
+	adopting    sync.Once   // see adoptWaiting
 	lacksOrders atomic.Bool // the rings may have hits of breakpoints that only the coordinator knows, so none is read
 	hasGivenUp  bool        // on the passes that wait, as the host leaves
 	began       int64       // when this agent did, in real time
@@ -78,14 +77,16 @@ func (a *hitService) dispatch(m *members.Member, taken *members.TakenHit, visits
 		}
 		m.Traps.Release(hit)
 		a.settle(m, hit)
+		taken.Counting.End(nil)
 		return
 	}
 	if hit.Real < a.began && !m.Traps.IsParked(hit) && a.retainAgain(&parked.Thread{Member: m, Hit: hit}) {
 		m.Traps.Release(hit) // which frees its copy
+		taken.Counting.End(nil)
 		return
 	}
 	a.outbox.Expect(id)
-	v := &visit{hits: a, Thread: a.parked.Add(m, hit), intent: intent}
+	v := &visit{hits: a, Thread: a.parked.Add(m, hit), intent: intent, counting: taken.Counting}
 	if intent.Record > 0 {
 		v.MarkAsRecorded()
 	}
@@ -104,9 +105,6 @@ func (a *hitService) dispatch(m *members.Member, taken *members.TakenHit, visits
 		}
 	}
 	plan := m.PlanOf(id, intent)
-	if v.needsCountTurn(plan) {
-		v.counting = a.countOrder.reserve(id, min(hit.Real, a.page.Real()))
-	}
 	if plan != nil && !hit.Outcome.Parks() {
 		v.begin(plan) // quick, and so these stay in order
 		return
@@ -119,28 +117,19 @@ func (a *hitService) dispatch(m *members.Member, taken *members.TakenHit, visits
 	})
 }
 
-func hitID(m *members.Member, hit trap.Hit) string {
-	return fmt.Sprintf("%012x-%d", m.Incarnation, hit.Seq)
-}
-
 // flushHits waits until the coordinator has every hit so far of some breakpoints.
 func (a *hitService) flushHits(ctx context.Context, match func(breakpoint int) bool) {
 	disarmed := slices.DeleteFunc(a.orders.LongCleared(), a.isArmed)
 	a.scanRings()
 	a.countLastFaults(func(id int) bool { return match(id) || slices.Contains(disarmed, id) })
 	a.listRuns(true)
-	a.orders.Forget(slices.DeleteFunc(disarmed, func(id int) bool { return a.outbox.Expects(id) || a.losses.Follows(id) }))
+	waiting := a.waitingPasses()
+	a.orders.Forget(slices.DeleteFunc(disarmed, func(id int) bool { return a.outbox.Expects(id) || waiting[id] > 0 || a.losses.Follows(id) }))
 	a.outbox.AwaitExpected(ctx, match)
 	a.counts.AwaitJudged(ctx, match)
 	if !a.outbox.SendsOnlyOthers(match) {
 		a.uplink.AwaitReported(ctx, 0, a.outbox.Newest())
 	}
-}
-
-// waiting answers hostapi.AskWaiting.
-func (a *hitService) waiting(_ context.Context, breakpoint int) (hostapi.Waiting, error) {
-	a.scanRings()
-	return a.counts.Waiting(breakpoint), nil
 }
 
 func (a *hitService) isArmed(breakpoint int) bool {

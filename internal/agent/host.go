@@ -102,6 +102,9 @@ func (a *host) fleetNow() time.Time {
 	return time.Unix(0, now+a.page.Repaid()).UTC()
 }
 
+// fleetTimeAt is what fleetNow was at some real time.
+func (a *host) fleetTimeAt(real int64) int64 { return a.page.At(real) + a.page.Repaid() }
+
 // describeStep is describe for the end of a step.
 func (a *host) describeStep(p *parked.Thread) hostapi.HitRecord {
 	record := a.describe(p, hostapi.Intent{}, nil)

@@ -38,8 +38,8 @@ func (a *agent) awaitSnapshots() {
 // HandOver has the passes that still wait read and counted, since the host may never return. The rest are listed as undecided.
 func (a sessionHost) HandOver(ctx context.Context) {
 	for ctx.Err() == nil && !a.hits.hasGivenUp {
-		version, waiting := a.outbox.Newest(), a.losses.Waiting()
-		if a.drain(ctx) || a.outbox.Newest() == version && maps.Equal(a.losses.Waiting(), waiting) {
+		version, waiting := a.outbox.Newest(), a.hits.waitingPasses()
+		if a.drain(ctx) || a.outbox.Newest() == version && maps.Equal(a.hits.waitingPasses(), waiting) {
 			break
 		}
 	}
@@ -64,7 +64,7 @@ func (a *agent) giveUpWaiting(ctx context.Context) {
 	}
 	a.counts.Freeze()
 	var runs []hostapi.HitRecord
-	for breakpoint, passes := range a.losses.Waiting() {
+	for breakpoint, passes := range a.hits.waitingPasses() {
 		runs = append(runs, a.hits.recordOf(a.losses.NewRun(breakpoint, passes, api.WaitedOnLeavingHost)))
 	}
 	if err := a.outbox.AddUntilRestart(ctx, runs); err != nil {
@@ -78,7 +78,7 @@ func (a *agent) drain(ctx context.Context) bool {
 	defer cancel()
 	every := func(int) bool { return true }
 	a.hits.flushHits(ctx, every)
-	_ = a.outbox.PassesChanged.Until(ctx, func() bool { return len(a.losses.Waiting()) == 0 })
+	_ = a.outbox.PassesChanged.Until(ctx, func() bool { return len(a.hits.waitingPasses()) == 0 })
 	a.hits.flushHits(ctx, every)
 	return ctx.Err() == nil
 }

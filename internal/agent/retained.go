@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/passlog"
 )
 
 // A pass that is on the host's disk and on no other also keeps its place in the ring. An agent that
@@ -37,19 +38,22 @@ type retained struct {
 type place struct {
 	*parked.Thread
 	id    string
-	queue string      // where it waits for a reader or a number, or empty
-	waits func() bool // whether it is still in that queue
+	waits func() bool // whether it still lacks a reader or a number; nil if it never did
 	write losses.Span // that took it to the host's log, if any has
 
-	joins    bool // the reader's queue, which tells its backlog only afterwards
-	isStored bool
-	hasLeft  bool // its queue, whose backlog then lacks it
+	isStored   bool
+	wasOffered bool // for its number
 }
 
+func keyOf(m *members.Member, hit trap.Hit) passlog.Key {
+	return passlog.Key{Incarnation: m.Incarnation, Number: hit.Seq}
+}
+
+func hitID(m *members.Member, hit trap.Hit) string { return keyOf(m, hit).ID() }
+
 // retain begins to follow a pass that is on its way to the disk, or to one of its queues. Call stored once it is there.
-func (a *hitService) retain(t *parked.Thread, queue string, waits func() bool) (stored func()) {
-	p := &place{Thread: t, id: hitID(t.Member, t.Hit), queue: queue, waits: waits, joins: queue == losses.Unread}
-	return a.retainPlace(p)
+func (a *hitService) retain(t *parked.Thread, waits func() bool) (stored func()) {
+	return a.retainPlace(&place{Thread: t, id: hitID(t.Member, t.Hit), waits: waits})
 }
 
 func (a *hitService) retainPlace(p *place) (stored func()) {
@@ -63,33 +67,11 @@ func (a *hitService) retainPlace(p *place) (stored func()) {
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.byMember[p.Member] = append(r.byMember[p.Member], p)
-		if p.isStored = true; p.joins {
-			a.losses.InRingWithBacklog(p.queue, int(p.Breakpoint), +1)
-		} else if p.isQueued() {
-			a.losses.InRing(p.queue, int(p.Breakpoint), +1)
-		}
+		r.byMember[p.Member], p.isStored = append(r.byMember[p.Member], p), true
 	}
 }
 
-// isQueued reports whether a queue's backlog has the pass.
-func (p *place) isQueued() bool { return p.queue != "" && !p.hasLeft }
-
-// Left implements outbox.Watcher. A pass may keep its place for long after it has left its queue, and must not then hide the loss of one that waits.
-func (a *hitService) Left(queue string, ids []string) {
-	r := &a.retained
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, id := range ids {
-		if p := r.byID[id]; p != nil && p.queue == queue && !p.hasLeft {
-			if p.hasLeft = true; p.isStored {
-				a.losses.InRingWithBacklog(queue, int(p.Breakpoint), -1)
-			}
-		}
-	}
-}
-
-// giveUpPlaces takes passes that are still in the reader's queue out of their rings, once the sums have them.
+// giveUpPlaces takes some stored passes out of their rings.
 func (a *hitService) giveUpPlaces(ids []string) {
 	r := &a.retained
 	r.mu.Lock()
@@ -108,22 +90,19 @@ func (a *hitService) giveUpPlaces(ids []string) {
 
 // retainAgain takes up a pass that an earlier agent stored, and reports false if this disk lacks it.
 func (a *hitService) retainAgain(t *parked.Thread) bool {
-	if a.losses.HasDeparted(t.Member.Incarnation, t.Seq) {
+	key := keyOf(t.Member, t.Hit)
+	if a.losses.HasDeparted(key) {
 		a.settle(t.Member, t.Hit)
 		return true
 	}
-	id := hitID(t.Member, t.Hit)
-	p := &place{Thread: t, id: id}
-	if a.unread.Has(id) {
-		p.queue, p.waits = losses.Unread, func() bool { return a.unread.Has(id) }
-	} else if a.outbox.Waits(id) {
-		p.queue, p.waits = losses.Uncounted, func() bool { return a.outbox.Waits(id) }
-	} else {
-		kind, write := a.outbox.WriteOf(id)
-		if !hitlog.OnlyHostStores(kind) {
-			return false
-		}
+	p := &place{Thread: t, id: key.ID()}
+	switch state, write := a.findOnDisk(key); state {
+	case passlog.Waiting:
+		p.waits = func() bool { return a.waitsOnDisk(p.id) }
+	case passlog.Logged:
 		p.write = losses.Span{First: write.Number, Last: write}
+	default:
+		return false
 	}
 	a.retainPlace(p)()
 	return true
@@ -154,6 +133,7 @@ func (a *hitService) numberInRing(id string) func(*trap.Counter) uint64 {
 func (a *hitService) listRead(ctx context.Context, records []hostapi.HitRecord, remove func(*store.Tx)) error {
 	for i := range records {
 		if r := &records[i]; r.AwaitsVerdict() && r.Waits.Epoch == 0 {
+			r.Waits.IsKeyed = true // a copy of the disk has it too
 			a.counts.Place(r, a.numberInRing(r.ID))
 		}
 	}
@@ -166,7 +146,6 @@ func (a *hitService) listRead(ctx context.Context, records []hostapi.HitRecord, 
 			waiting = append(waiting, records[i].ID)
 		}
 	}
-	a.Left(losses.Unread, waiting)
 	a.giveUpPlaces(waiting)
 	return nil
 }
@@ -182,15 +161,19 @@ func (a *hitService) Written(write losses.Span, hits []hostapi.HitRecord) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var outOfRing []losses.UnsentHit
-	for i := range hits {
-		switch p := r.byID[hits[i].ID]; {
-		case !isOnlyCopy(&hits[i]):
-		case p != nil:
-			p.write = write
-		default:
-			outOfRing = append(outOfRing, losses.UnsentHit{Breakpoint: hits[i].Breakpoint, Write: write})
+	a.losses.EditPasses(func(passes *passlog.Log) {
+		for i := range hits {
+			switch hit, p := &hits[i], r.byID[hits[i].ID]; {
+			case !isOnlyCopy(hit):
+			case p != nil:
+				p.write = write
+			case passes.Has(passlog.KeyOf(hit.ID)):
+				passes.Log(passlog.KeyOf(hit.ID), hit.Breakpoint, writeOf(write))
+			default:
+				outOfRing = append(outOfRing, losses.UnsentHit{Breakpoint: hit.Breakpoint, Write: write})
+			}
 		}
-	}
+	})
 	a.losses.NoteUnsent(outOfRing)
 }
 
@@ -237,30 +220,37 @@ func sortOutOldest(places []*place, head uint64) int {
 	return oldest
 }
 
+// isUnsent reports whether a pass is a hit in the host's log that the coordinator lacks. The caller has the lock.
+func (r *retained) isUnsent(p *place) bool {
+	return r.delivered[p.write.Last.Run] < p.write.Last.Number
+}
+
 // free settles the first of one ring's places, and goes on for as long as they are safe. It returns the rest. The caller has the lock.
 func (a *hitService) free(places []*place, atLeast int) []*place {
 	r := &a.retained
 	var departure losses.Departure
+	var waited []*place
 	freed := 0
 	for ; freed < len(places); freed++ {
 		p := places[freed]
-		isUnsent := r.delivered[p.write.Last.Run] < p.write.Last.Number
-		if isUnsent || p.queue != "" && p.waits() {
-			if freed >= atLeast {
-				break
-			}
-			departure.Incarnation, departure.Unsafe = p.Member.Incarnation, append(departure.Unsafe, p.Seq)
-			if p.Real < a.began {
-				departure.Inherited = append(departure.Inherited, int(p.Breakpoint))
-			}
+		isUnsent := r.isUnsent(p)
+		if !isUnsent && (p.waits == nil || !p.waits()) {
+			continue
 		}
-		if isUnsent {
-			departure.Unsent = append(departure.Unsent, losses.UnsentHit{Breakpoint: int(p.Breakpoint), Write: p.write})
+		if freed >= atLeast {
+			break
 		}
-		if p.isQueued() {
-			departure.Queued = append(departure.Queued, losses.QueuedPass{Queue: p.queue, Breakpoint: int(p.Breakpoint)})
+		if p.waits != nil {
+			waited = append(waited, p)
+			continue
+		}
+		departure.Incarnation, departure.Places = p.Member.Incarnation, append(departure.Places, p.Seq)
+		departure.Unsent = append(departure.Unsent, losses.UnsentHit{Breakpoint: int(p.Breakpoint), Write: p.write})
+		if p.Real < a.began {
+			departure.Inherited = append(departure.Inherited, int(p.Breakpoint))
 		}
 	}
+	a.logDeparted(waited)
 	a.losses.Depart(departure, func() {
 		for _, p := range places[:freed] {
 			delete(r.byID, p.id)

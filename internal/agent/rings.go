@@ -50,13 +50,22 @@ func (a *hitService) scanRings() (conditional bool) {
 	defer a.scanning.Unlock()
 	began := a.page.Real()
 	a.freePlaces()
-	for _, m := range a.members.All() {
-		exited := m.Exited.Load() // read first: if so, the ring has its last hit
+	all := a.members.All()
+	haveExited, newest := make([]bool, len(all)), make([][]members.TakenHit, len(all))
+	for i, m := range all { // all rings first, since a count orders their passes by time
+		haveExited[i] = m.Exited.Load() // read first: if so, the ring has its last hit
 		if m.Traps != nil && m.Traps.Head() > m.Ring.Taken || len(m.Ring.Later) > 0 {
 			a.hush(m)
 			a.lastCount.Store(m.Traps.Head() - m.Ring.Taken)
-			a.takeHits(m)
+			newest[i] = a.takeNew(m)
 		}
+	}
+	if a.counts.Pending.Scanned(began) {
+		a.page.Ring()
+	}
+	for i, m := range all {
+		exited := haveExited[i]
+		a.visitAll(m, newest[i])
 		if m.Traps != nil {
 			a.countOverflow(m)
 			m.Bursts.Look(a.ctx, hotMember{a, m}, &a.trapBrake.Budget)
@@ -67,16 +76,14 @@ func (a *hitService) scanRings() (conditional bool) {
 			a.processes.Retire(m)
 		}
 	}
-	if a.countOrder.endScan(began, a.orders) {
-		a.page.Ring()
-	}
+	a.adopting.Do(func() { go a.adoptWaiting(a.orders.Get().Fleet) })
 	return conditional
 }
 
-func (a *hitService) takeHits(m *members.Member) {
+// visitAll dispatches a ring's newest hits, after those that the last scan has left.
+func (a *hitService) visitAll(m *members.Member, newest []members.TakenHit) {
 	hits, isFlood := m.Ring.Later, len(m.Ring.Later) > 0
 	m.Ring.Later = nil
-	newest := takeNew(m)
 	hits = append(hits, newest...)
 	var busy map[uint32]bool
 	if isFlood || len(hits) >= floodHits {
@@ -92,7 +99,7 @@ func (a *hitService) takeHits(m *members.Member) {
 			a.dispatch(m, &hit, &unawaited)
 		}
 		if (i+1)%floodHits == 0 { // or else a quiet hit's copy would be written over before its turn came
-			later := takeNew(m)
+			later := a.takeNew(m)
 			a.visitQuiet(m, later, busy)
 			m.Ring.Later = append(m.Ring.Later, later...)
 		}
@@ -102,12 +109,13 @@ func (a *hitService) takeHits(m *members.Member) {
 	}
 }
 
-func takeNew(m *members.Member) []members.TakenHit {
+func (a *hitService) takeNew(m *members.Member) []members.TakenHit {
 	hits := m.Traps.Hits(m.Ring.Taken)
 	taken := make([]members.TakenHit, len(hits))
 	for i, hit := range hits {
 		m.Ring.Take(hit.Seq)
 		taken[i].Hit = hit
+		a.noteTurn(&taken[i])
 	}
 	return taken
 }

@@ -44,7 +44,7 @@ func (a *hitService) recordOf(run losses.Run) hostapi.HitRecord {
 		Process: run.Process, Group: run.Group, Host: a.uplink.HostName(),
 		File: intent.File, Line: intent.Line, Function: intent.Function,
 		Time: run.First, Until: run.Last, Passes: run.Passes, Note: run.Reason,
-	}}
+	}, Skipped: run.GivenUp, FaultedOn: run.FaultedOn}
 	if run.Withdrawn {
 		record.Verdict = hitlog.Unmet
 	}

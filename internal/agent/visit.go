@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"lull.example/lull/internal/agent/governor"
-	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/agent/pass"
@@ -16,6 +16,8 @@ import (
 	"lull.example/lull/internal/agent/unread"
 	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hitcount"
+	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
@@ -36,8 +38,13 @@ type visit struct {
 	state  pass.Pass
 	record hostapi.HitRecord
 
-	asking, listing *members.Turn // nil unless it is a logpoint's
-	counting        *countTurn    // nil unless it needsCountTurn, and once that turn has ended
+	asking, listing *members.Turn  // nil unless it is a logpoint's
+	counting        *hitcount.Turn // nil unless it has yet to take its place in a count
+	// hasQueued says that it has been in the reader's queue, and onlyWaits that it has no question for the reader.
+	hasQueued, onlyWaits bool
+	isListing            bool // its record is final
+	// doubt is that of its ruling, until settleDoubt.
+	doubt string
 
 	test   string // what is left of the condition, for a reader to evaluate
 	needs  image.Needs
@@ -61,12 +68,14 @@ type visit struct {
 // begin sees a pass through. The plan is nil if the process has gone, and none was kept.
 func (v *visit) begin(plan *hostapi.Plan) {
 	v.record = v.hits.describe(v.Thread, v.intent, plan)
-	if v.Marks&trap.Faulted != 0 { // countFaults adds it to the sum for its reason
+	if v.Marks&trap.Faulted != 0 {
 		v.record = v.record.AsUndecided(v.Fault.Error())
+		v.record.FaultedOn = hitlog.ConditionKey(v.intent.Condition)
 		v.hits.list(v)
 		return
 	}
-	v.test = v.intent.Condition // with no plan, there is no telling how much of it the process has tested
+	v.record.Waits.IsKeyed = v.counting != nil && v.Pass == 0 && v.Real < v.hits.began // an earlier agent may have stored it on another disk
+	v.test = v.intent.Condition                                                        // with no plan, there is no telling how much of it the process has tested
 	if plan != nil && !plan.AgentTests {
 		v.test = ""
 		v.mayBeRationed = !v.intent.Selects() && !v.intent.Counts() && !v.intent.Stops() && !v.intent.Keeps()
@@ -151,14 +160,14 @@ func (v *visit) run() {
 			return
 		case pass.List:
 			v.Release()
+			v.settleDoubt(a.ctx, otherCertainty)
 			v.record = v.finalRecord()
 			v.record.Trace = cmp.Or(v.record.Trace, v.intent.Trace) // even an unread hit has passed that test
 			a.list(v)
 			return
 		case pass.ListUndecided:
 			v.Release()
-			a.report(int(v.Breakpoint), &v.state)
-			v.record = a.undecided(v.record, &v.state, v.part)
+			v.record = a.undecided(v.record, &v.state, v.part, v.intent.Condition)
 			a.list(v)
 			return
 		case pass.Drop:
@@ -199,30 +208,6 @@ func (v *visit) whose(chain token.Chain, unproven *token.Chain) pass.Answer {
 }
 
 func (v *visit) isOwn(chain token.Chain) bool { return chain.IsFor(v.intent.Selector()) }
-
-func (v *visit) count() {
-	switch {
-	case v.state.Holds():
-		defer v.glance.startSoon(true)()
-		v.countWithin(v.verdictContext())
-	case v.intent.Location == api.AtError && v.intent.Times > 0:
-		v.countError()
-	default:
-		v.awaitCountTurn()
-		v.countWithin(noWait)
-		v.endCountTurn()
-	}
-}
-
-func (v *visit) countWithin(ctx context.Context) {
-	v.state.Counted(v.hits.counts.Judge(ctx, v.intent, &v.record, func(c *trap.Counter) uint64 { return v.Member.Traps.Count(v.Hit, c) }))
-}
-
-var noWait = func() context.Context {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	return ctx
-}()
 
 // holdTestLimit is how long a thread holds just its own host's clock for a test. The fleet's tolerance covers that much.
 const holdTestLimit = 10 * time.Millisecond
@@ -310,37 +295,63 @@ func (v *visit) question(part image.Part, verdict bool) hostapi.Pass {
 	return question
 }
 
-// ask queues the pass for a reader.
+// ask queues the pass for a reader, or behind earlier passes that wait for one.
 func (v *visit) ask() {
 	a := v.hits
-	waiting := unread.Copy{Fleet: a.orders.Get().Fleet, Record: v.finalRecord(), Pass: v.question(v.part, v.state.NeedsVerdict())}
+	v.hasQueued, v.onlyWaits = true, !v.state.NeedsReader()
+	waiting := unread.Copy{Fleet: a.orders.Get().Fleet, Record: v.finalRecord(), Condition: v.intent.Condition, OnlyWaits: v.onlyWaits}
+	if !v.onlyWaits {
+		waiting.Pass = v.question(v.part, v.state.NeedsVerdict())
+	}
 	if v.state.NeedsVerdict() && v.intent.Counts() {
 		a.counts.Unnumbered(v.intent, &waiting.Record)
 	}
 	v.Release()
 	turn := v.counting
 	v.counting = nil // the queue keeps the order from here on
-	v.asking.End(func() { turn.end(func() { a.unread.Add(waiting, v) }) })
+	v.asking.End(func() { turn.End(func() { a.unread.Add(waiting, v) }) })
 }
 
 // Read implements unread.Waiter.
 func (v *visit) Read(reading hostapi.Reading) {
-	v.hits.lacks.note(v, reading)
-	unread.Apply(&v.state, &v.record, v.question(v.part, v.state.NeedsVerdict()), reading)
+	if !v.onlyWaits {
+		v.hits.lacks.note(v, reading)
+		unread.Apply(&v.state, &v.record, v.question(v.part, v.state.NeedsVerdict()), reading)
+	}
+	v.resume()
+}
+
+// resume goes on with a pass that has left the reader's queue.
+func (v *visit) resume() {
+	if v.isListing {
+		v.hits.listNow(v)
+		return
+	}
+	v.state.Undefer()
 	v.run()
 }
 
 // Stored implements unread.Waiter.
 func (v *visit) Stored(err error) {
-	if err != nil {
-		v.state.Unreadable("no reader answered, and it could not be kept for one: " + err.Error())
-		v.run()
+	a, id := v.hits, v.record.ID
+	if err == nil {
+		if v.Member.Local != nil {
+			a.binaries.KeepSoon(v.Member.Local) // the reader may come after the process has gone
+		}
+		a.retain(v.Thread, func() bool { return a.unread.Has(id) })()
+		v.endUnlisted()
 		return
 	}
-	v.hits.binaries.KeepSoon(v.Member.Local) // the reader may come after the process has gone
-	a, id := v.hits, v.record.ID
-	a.retain(v.Thread, losses.Unread, func() bool { return a.unread.Has(id) })()
-	v.endUnlisted()
+	if v.state.IsDeferred() {
+		v.record.Doubt = aheadOfOwnHost
+	}
+	if v.isListing {
+		v.record.Note = strings.TrimPrefix(v.record.Note+"; listed ahead of earlier messages that wait for a reader", "; ")
+	}
+	if !v.onlyWaits {
+		v.state.Unreadable("no reader answered, and it could not be kept for one: " + err.Error())
+	}
+	v.resume()
 }
 
 // finalRecord says what the hit lacks, and why it did not stop the fleet.
@@ -373,19 +384,34 @@ func (v *visit) endUnlisted() {
 	v.hits.outbox.Cancel(int(v.Breakpoint))
 }
 
-// list logs a pass as a hit.
+// list logs a pass as a hit. A logpoint's waits behind its process's earlier messages, if those wait for a reader.
 func (a *hitService) list(v *visit) {
+	v.endCountTurn()
+	if v.asking == nil || v.hasQueued || v.record.Kind != api.HitLog || v.record.AwaitsVerdict() {
+		v.asking.Skip()
+		a.listNow(v)
+		return
+	}
+	v.asking.End(func() {
+		if !a.unread.HasMessagesOf(&v.record) {
+			a.listNow(v)
+			return
+		}
+		v.isListing, v.onlyWaits = true, true
+		a.unread.Add(unread.Copy{Fleet: a.orders.Get().Fleet, Record: v.record, OnlyWaits: true}, v)
+	})
+}
+
+func (a *hitService) listNow(v *visit) {
 	t, record := v.Thread, v.record // without the visit's copies
 	saved := func() { a.settle(t.Member, t.Hit) }
 	switch id, number := record.ID, record.Waits; {
 	case record.AwaitsVerdict():
-		saved = a.retain(t, losses.Uncounted, func() bool { return a.counts.Awaits(int(t.Breakpoint), id, number) })
+		saved = a.retain(t, func() bool { return a.counts.Awaits(int(t.Breakpoint), id, number) })
 	case isOnlyCopy(&record):
-		saved = a.retain(t, "", nil)
+		saved = a.retain(t, nil)
 	}
 	a.sendAheadOfFlood(record)
-	v.endCountTurn()
-	v.asking.Skip()
 	v.listing.End(func() { a.outbox.Add(record, func() { t.AfterRelease(saved) }) })
 }
 

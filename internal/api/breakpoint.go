@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // AnyGroup as a breakpoint's group means every group whose build has the location.
 const AnyGroup = "*"
@@ -241,6 +244,15 @@ type Hit struct {
 	Edge  string `json:"edge,omitempty"`
 	// Returned has the results of the function that a step has just left.
 	Returned []Variable `json:"returned,omitempty"`
+	// Doubt says why its number in a count is not certain, and names the hosts that were missing. Note repeats it.
+	Doubt string `json:"doubt,omitempty"`
+}
+
+// NoteDoubt adds the hit's Doubt to its Note, unless that has it already.
+func (h *Hit) NoteDoubt() {
+	if !strings.Contains(h.Note, h.Doubt) {
+		h.Note = strings.TrimSuffix(h.Doubt+"; "+h.Note, "; ")
+	}
 }
 
 // A Cursor is a place in the list of hits. The zero Cursor is its start.

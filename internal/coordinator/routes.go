@@ -107,6 +107,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.Count.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.Count)
 	hostapi.CatchUp.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.CatchUp)
 	hostapi.PastCount.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.PastCount)
+	hostapi.AwaitCertain.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.AwaitCertain)
 	hostapi.AwaitRecall.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.AwaitRecall)
 	hostapi.Announce.Handle(mux, limit, host, c.pauses.Announce)
 	hostapi.NoteDelay.Handle(mux, limit, host, c.taking.NoteDelay)

@@ -78,6 +78,7 @@ var duties = map[string]string{
 	"hostapi.Count":         "host",
 	"hostapi.CatchUp":       "host",
 	"hostapi.PastCount":     "host",
+	"hostapi.AwaitCertain":  "host",
 	"hostapi.AwaitRecall":   "host",
 	"hostapi.Announce":      "host",
 	"hostapi.NoteDelay":     "host",

@@ -17,7 +17,7 @@ type Book struct {
 	Hosts map[uint64]*Entry `json:"hosts,omitempty"` // by epoch
 	// End, if it is set, is the fleet time from which no pass is counted, since some host had no room for them.
 	End int64 `json:"end,omitempty"`
-	// Unknown is the most passes that closed counters may have had in their shares. UnknownOn names their last few hosts.
+	// Unknown is the most passes that closed counters may have had and not reported. UnknownOn names their last few hosts.
 	Unknown   uint64   `json:"unknown,omitempty"`
 	UnknownOn []string `json:"unknown_on,omitempty"`
 	// WasBehind says that some counter has had answers which the Book does not know of.
@@ -43,6 +43,9 @@ type Entry struct {
 	Met     []Span `json:"met,omitempty"`     // the last spans with hits whose records it had not sent
 	// Closed says that its host has left, or has another counter.
 	Closed bool `json:"lost,omitempty"`
+	// IsLive and Keyed are as in its last Report.
+	IsLive bool   `json:"live,omitempty"`
+	Keyed  uint64 `json:"keyed,omitempty"`
 	// Ended says that it has come to the Book's End.
 	Ended bool `json:"ended,omitempty"`
 	// Latest is Unheard, as format 3 stored it.
@@ -99,7 +102,7 @@ func (b *Book) Note(host string, r Report) {
 		e = &Entry{}
 		b.Hosts[r.Epoch] = e
 	}
-	e.Host = host
+	e.Host, e.IsLive, e.Keyed = host, r.IsLive, r.Keyed
 	b.WasBehind = b.WasBehind || !e.Closed && r.Limit > max(e.Limit, e.Share.Last)
 	if r.Decided > e.Through && !e.Closed && !e.Ended {
 		e.noteMet(e.Share.within(e.Through+1, r.Decided))
@@ -126,8 +129,12 @@ func (b *Book) Note(host string, r Report) {
 func (b *Book) Close(epoch uint64) {
 	const namedHosts = 5
 	e := b.Hosts[epoch]
-	if !e.Closed && !e.Ended && e.Limit > e.Through {
-		b.Unknown = min(forever, b.Unknown+e.Limit-e.Through)
+	unknown := e.Limit - e.Through
+	if e.IsLive { // its passes need not have ended with its share
+		unknown = forever
+	}
+	if !e.Closed && !e.Ended && unknown > 0 {
+		b.Unknown = min(forever, b.Unknown+unknown)
 		b.UnknownOn = slices.DeleteFunc(b.UnknownOn, func(host string) bool { return host == e.Host })
 		b.UnknownOn = append(b.UnknownOn[max(0, len(b.UnknownOn)+1-namedHosts):], e.Host)
 	}
@@ -217,7 +224,7 @@ func (b *Book) Skip(epoch, through, others uint64) {
 	case passes == 0 || e.Closed:
 	case e.Ended:
 		e.give(Span{Last: through})
-	case b.End != 0 || b.needsRecords(r) || r.free == 0:
+	case b.End != 0 || b.needsRecords(r) || r.free == 0 || e.Keyed > e.Through:
 	case others == 0 || passes+others <= r.free:
 		b.count(e, min(passes, r.free), r.met)
 	}
@@ -245,7 +252,7 @@ func (b *Book) Number(p Pass) (hit uint64, ok bool) {
 		case r.free == 0:
 			b.recalling = true
 			return 0, false
-		case lost > 0 && b.needsRecords(r):
+		case lost > 0 && (b.needsRecords(r) || e.Keyed > e.Through): // a keyed one may come again
 			b.Void(p.Epoch, p.Place-1)
 		case lost > 0:
 			b.count(e, min(lost, r.free), r.met)

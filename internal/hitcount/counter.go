@@ -73,7 +73,7 @@ type Counter struct {
 	Version                       atomic.Uint64
 	First, Last, From, To, Period atomic.Uint64
 
-	_     atomic.Uint64 // running services have this layout
+	keyed atomic.Uint64 // see Report
 	made  atomic.Uint64 // spans
 	spans [keptSpans]Span
 }
@@ -83,6 +83,7 @@ func (c *Counter) Reset(epoch uint64) {
 	c.Epoch.Store(0)
 	c.Version.Or(1)
 	c.Passes.Store(0)
+	c.keyed.Store(0)
 	c.spans[0] = Span{First: 1}
 	c.made.Store(1)
 	c.Epoch.Store(epoch)
@@ -114,6 +115,9 @@ type Account struct {
 
 // Open takes up a counter, with any share that it has.
 func Open(counter *Counter, test Test) *Account {
+	if counter.keyed.Load() > counter.Passes.Load() { // an earlier release may have left anything in that word
+		counter.keyed.Store(0)
+	}
 	a := &Account{test: test, counter: counter}
 	a.publish()
 	return a
@@ -142,6 +146,10 @@ type Report struct {
 	Decided uint64 `json:"decided"`
 	Limit   uint64 `json:"limit"`
 	Wanted  uint64 `json:"wanted"`
+	// Keyed is the last pass that may be counted only with its record. See PlaceKeyed.
+	Keyed uint64 `json:"keyed,omitempty"`
+	// IsLive says that the host may have passes that it has not reported: a member is armed, or some have no places yet.
+	IsLive bool `json:"live,omitempty"`
 	// End, if it is set, is the fleet time of the first pass for which the host had no room.
 	End int64 `json:"end,omitempty"`
 }
@@ -152,7 +160,7 @@ func (a *Account) Report() Report {
 	defer a.mu.Unlock()
 	c, s := a.counter, a.counter.span(0)
 	passes := c.Passes.Load()
-	return Report{Epoch: c.Epoch.Load(), Decided: min(passes, s.Last), Limit: s.Last, Wanted: passes}
+	return Report{Epoch: c.Epoch.Load(), Decided: min(passes, s.Last), Limit: s.Last, Wanted: passes, Keyed: c.keyed.Load()}
 }
 
 // GiveBack gives up what is left of the share.
@@ -176,10 +184,39 @@ func (a *Account) giveBack() {
 	s.Last = min(s.Last, c.Passes.Load())
 }
 
-// Apply takes the answer to a Report.
+// PlaceKeyed has a pass take its place outside any share, since another counter may have the same pass.
+// It then gets its verdict only by being offered, and the coordinator can tell by its id whether it has been counted.
+func (a *Account) PlaceKeyed(take func() uint64) (place uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.giveBack()
+	place = take()
+	a.counter.keyed.Store(max(a.counter.keyed.Load(), place))
+	return place
+}
+
+// Answer is Apply, but leaves out a share that would cover a pass which was keyed after the Report.
+func (a *Account) Answer(r Report, spans []Span) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.counter.keyed.Load() > r.Wanted {
+		spans = slices.Clone(spans)
+		for i := range spans {
+			spans[i].Last = min(spans[i].Last, r.Wanted)
+		}
+		spans = slices.DeleteFunc(spans, func(s Span) bool { return s.First > s.Last })
+	}
+	a.apply(spans)
+}
+
+// Apply takes verdicts and shares.
 func (a *Account) Apply(spans []Span) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.apply(spans)
+}
+
+func (a *Account) apply(spans []Span) {
 	c := a.counter
 	for _, s := range spans {
 		switch last := c.span(0); {

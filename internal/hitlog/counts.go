@@ -1,6 +1,8 @@
 package hitlog
 
 import (
+	"cmp"
+	"hash/crc32"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,12 +27,27 @@ func ReopenCounter(tx *store.Tx, breakpoint int, epoch uint64) {
 	closedCounters.Delete(tx, strconv.Itoa(breakpoint), epoch)
 }
 
+// CloseHost is CloseCounter for a host that has left unheard. It may have hits that a full disk refused, under a counter that the disk never knew.
+func CloseHost(tx *store.Tx, breakpoint int, host string, count uint64) {
+	closedCounters.Put(tx, hostOf(breakpoint, host), 0, &count)
+}
+
+// ReopenHost says that such a host takes part in the count again.
+func ReopenHost(tx *store.Tx, breakpoint int, host string) {
+	if closedCounters.At(tx, hostOf(breakpoint, host), 0) != nil {
+		closedCounters.Delete(tx, hostOf(breakpoint, host), 0)
+	}
+}
+
+func hostOf(breakpoint int, host string) string { return strconv.Itoa(breakpoint) + "/" + host }
+
 // markIfLate marks a new hit whose number has gone to another pass, since its counter was closed.
 func markIfLate(tx *store.Tx, record *Record) {
 	if record.Epoch == 0 {
 		return
 	}
-	if count := closedCounters.At(tx, strconv.Itoa(record.Breakpoint), record.Epoch); count != nil && uint64(record.Pass) > *count {
+	count := cmp.Or(closedCounters.At(tx, strconv.Itoa(record.Breakpoint), record.Epoch), closedCounters.At(tx, hostOf(record.Breakpoint, record.Host), 0))
+	if count != nil && uint64(record.Pass) > *count {
 		record.Uncounted, record.Pass = true, 0
 		record.Note = strings.TrimSuffix("not counted, since its host had left the fleet; "+record.Note, "; ")
 	}
@@ -57,13 +74,51 @@ type Tally struct {
 	// Left and Dropped are how many of those are in runs for api.WaitedOnLeavingHost and api.LogWasFull.
 	Left    int `json:"left,omitempty"`
 	Dropped int `json:"dropped,omitempty"`
+	// Unread is how many of the others were Skipped.
+	Unread int `json:"unread,omitempty"`
+	// Reasons sums those others up, apart for each FaultedOn. Hosts summed up the records of formats 1 to 4, which have neither field.
+	Reasons []Reasons `json:"reasons,omitempty"`
 }
 
-// GivenUp sums up the runs that are in no host's sums.
-func (t Tally) GivenUp() []api.Fault {
-	all := []api.Fault{{Reason: api.WaitedOnLeavingHost, Passes: t.Left}, {Reason: api.LogWasFull, Passes: t.Dropped}}
-	return slices.DeleteFunc(all, func(fault api.Fault) bool { return fault.Passes <= 0 })
+// Reasons are the sums of one FaultedOn.
+type Reasons struct {
+	FaultedOn string      `json:"faulted_on,omitempty"`
+	Faults    []api.Fault `json:"faults"`
 }
+
+// keptConditions bounds a Tally's Reasons. Only the present condition's are shown.
+const keptConditions = 8
+
+// ConditionKey is short for a breakpoint's condition. It is never empty.
+func ConditionKey(condition string) string {
+	return strconv.FormatUint(uint64(crc32.ChecksumIEEE([]byte(condition))), 36)
+}
+
+func (t *Tally) addReason(record *Record, passes int) {
+	i := slices.IndexFunc(t.Reasons, func(r Reasons) bool { return r.FaultedOn == record.FaultedOn })
+	if i < 0 {
+		if len(t.Reasons) >= keptConditions {
+			oldest := slices.IndexFunc(t.Reasons, func(r Reasons) bool { return r.FaultedOn != "" })
+			t.Reasons = slices.Delete(t.Reasons, oldest, oldest+1)
+		}
+		i, t.Reasons = len(t.Reasons), append(t.Reasons, Reasons{FaultedOn: record.FaultedOn})
+	}
+	t.Reasons[i].Faults = api.AddFaults(t.Reasons[i].Faults, api.Fault{Reason: record.Note, Passes: passes})
+}
+
+// Faults sums up by reason the passes that were given up, and those that are undecided under some condition.
+func (t Tally) Faults(condition string) (all []api.Fault) {
+	sums := []api.Fault{{Reason: api.WaitedOnLeavingHost, Passes: t.Left}, {Reason: api.LogWasFull, Passes: t.Dropped}}
+	for _, reasons := range t.Reasons {
+		if reasons.FaultedOn == "" || reasons.FaultedOn == ConditionKey(condition) {
+			sums = append(sums, reasons.Faults...)
+		}
+	}
+	return api.AddFaults(nil, slices.DeleteFunc(sums, func(fault api.Fault) bool { return fault.Passes <= 0 })...)
+}
+
+// AllSkipped counts the hits that were not read, and the passes that a limit or a fault left undecided.
+func (t Tally) AllSkipped() int { return t.Skipped + t.Left + t.Dropped + t.Unread }
 
 // Kept is how many hits have a place under --times. One that was let go gives its place back.
 func (t Tally) Kept() int { return t.Hits - t.LetGo }
@@ -75,6 +130,9 @@ func (t *Tally) add(record *Record, times int) {
 		t.Undecided += passes
 		t.Left += passes * count(record.Note == api.WaitedOnLeavingHost)
 		t.Dropped += passes * count(record.Note == api.LogWasFull)
+		if t.Unread += passes * count(record.Skipped); record.Skipped || record.FaultedOn != "" {
+			t.addReason(record, passes)
+		}
 		return
 	}
 	t.Passes += times
@@ -113,6 +171,8 @@ type Place struct {
 	Times int    `json:"times,omitempty"`
 	Epoch uint64 `json:"epoch"`
 	Pass  uint64 `json:"pass"`
+	// IsKeyed says that another counter may have given the pass a place too, so the coordinator must know it by its id.
+	IsKeyed bool `json:"keyed,omitempty"`
 }
 
 // WasStoredAsNumbered reports whether the coordinator has this hit, whatever becomes of its host.

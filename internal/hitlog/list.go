@@ -58,6 +58,7 @@ func (f Filter) walk(tx *store.Tx, from uint64, backward bool) iter.Seq2[uint64,
 			return nil
 		}
 		e.Number = e.Pass
+		e.NoteDoubt()
 		return &e.Hit
 	}
 	return func(yield func(uint64, *api.Hit) bool) {

@@ -3,6 +3,7 @@ package hitlog
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -132,7 +133,7 @@ func TestTheBestReadingWinsInAnyOrder(t *testing.T) {
 			(&Log{roomy, 1}).Add(tx, "", a, b)
 			got, _ := Find(tx, "a1")
 			tally, _ := Tallies.Get(tx, 1)
-			if fmt.Sprint(got) != fmt.Sprint(want) || tally != (Tally{Passes: 1, Hits: count(want.Verdict != Unmet), Skipped: count(want.Skipped)}) {
+			if fmt.Sprint(got) != fmt.Sprint(want) || !reflect.DeepEqual(tally, Tally{Passes: 1, Hits: count(want.Verdict != Unmet), Skipped: count(want.Skipped)}) {
 				t.Errorf("%d then %d: got %+v and %+v", i, j, got, tally)
 			}
 		}

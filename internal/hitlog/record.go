@@ -20,7 +20,9 @@ type Record struct {
 	Judgement
 	HitCondition string `json:"hit_condition,omitempty"`
 	Uncounted    bool   `json:"uncounted,omitempty"` // its hit count was never tested
-	Skipped      bool   `json:"skipped,omitempty"`   // a limit left it without its stack or message
+	Skipped      bool   `json:"skipped,omitempty"`   // a limit left it without its stack or message, or undecided
+	// FaultedOn is ConditionKey of the condition under which a pass is undecided. It is empty for passes that were given up.
+	FaultedOn string `json:"faulted_on,omitempty"`
 	// MissedTurn says that a stop was never shown, or a snapshot never begun. Its Note and LetGo then hold for every reading.
 	MissedTurn bool `json:"missed_turn,omitempty"`
 	// Stack is stored and passed on unread, for as long as its owner's quota allows.

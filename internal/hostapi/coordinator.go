@@ -105,7 +105,7 @@ type Inventory struct {
 	Crashed   []api.Crash      `json:"crashed,omitempty"`
 }
 
-// A SkipsStamp dates each Arming's Lost and Faults.
+// A SkipsStamp dates each Arming's Faults.
 type SkipsStamp struct {
 	Epoch   uint64 `json:"epoch"` // another one begins from nothing, as after a reboot
 	Version uint64 `json:"version"`
@@ -115,7 +115,6 @@ type SkipsStamp struct {
 type Arming struct {
 	Armed   int           `json:"armed,omitempty"`
 	Unarmed []api.Unarmed `json:"unarmed,omitempty"`
-	Lost    int           `json:"lost,omitempty"`    // hits that overflowed a process's ring
 	Warning string        `json:"warning,omitempty"` // why some member's hits may be wrong
 	Faults  []api.Fault   `json:"faults,omitempty"`
 }

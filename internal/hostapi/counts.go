@@ -1,6 +1,8 @@
 package hostapi
 
 import (
+	"time"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hitcount"
@@ -12,8 +14,10 @@ var (
 	Count = rpc.NewMethod[CountRequest, CountReply]("host/count")
 	// PastCount closes a counter that its host has lost, and says what became of it. Of the Report, only Epoch is set.
 	PastCount = rpc.NewMethod[CountRequest, hitcount.Past]("host/past-count")
-	// AskWaiting is the coordinator's call. It asks which of a breakpoint's passes lack their numbers.
+	// AskWaiting is the coordinator's call. It asks for the watermark of a breakpoint's count.
 	AskWaiting = rpc.NewMethod[int, Waiting]("agent/waiting-passes")
+	// AwaitCertain follows a ruling with a Doubt. It returns once the missing hosts have answered, or its patience ends.
+	AwaitCertain = rpc.NewMethod[CertainRequest, Certainty]("host/await-certain")
 	// AwaitRecall returns when the host must give back its share.
 	AwaitRecall = rpc.NewMethod[CountRequest, api.None]("host/await-recall")
 )
@@ -31,30 +35,19 @@ type CountRequest struct {
 	WantsShare bool            `json:"wants_share"`
 	// Passes are the first that wait, in the host's order.
 	Passes []WaitingPass `json:"passes,omitempty"`
-	// Unoffered describes the others.
-	Unoffered Unoffered `json:"unoffered,omitzero"`
+	// Watermark describes the others.
+	Watermark hitcount.Watermark `json:"unoffered,omitzero"`
 	// Unstored has, in a session's first request, the hits under --times that the coordinator's disk may still lack.
 	Unstored []HitRecord `json:"unstored,omitempty"`
 	// KnowsStall says that the last reply was Stalled, so this request waits for its answer.
 	KnowsStall bool `json:"knows_stall,omitempty"`
 }
 
-// Unoffered describes the passes that a host cannot offer yet, so that later ones on other hosts wait for them.
-type Unoffered struct {
-	// Since is a fleet time before which there are none. It is 0 if there are none at all.
-	Since int64 `json:"since,omitempty"`
-	// Untested is how many may be in no Report yet, such as those that wait for a reader or are from before a reboot.
-	Untested uint64 `json:"untested,omitempty"`
-}
-
-// AnyTime is an Unoffered.Since for passes whose times are not known yet.
-const AnyTime = 1
-
 // Waiting answers AskWaiting. Its Epoch and Serial are as in a CountRequest.
 type Waiting struct {
 	Epoch  uint64 `json:"epoch"`
 	Serial int64  `json:"serial"`
-	Unoffered
+	hitcount.Watermark
 }
 
 // A WaitingPass is offered for a number. Its record's Waits has its place in its counter.
@@ -81,4 +74,19 @@ type CountReply struct {
 type CountRuling struct {
 	Met    bool   `json:"met"`
 	Number uint64 `json:"number,omitempty"`
+	// Doubt names the hosts that were missing as a held pass was numbered.
+	Doubt string `json:"doubt,omitempty"`
+}
+
+// A CertainRequest asks after a hit whose ruling had a Doubt.
+type CertainRequest struct {
+	Breakpoint int           `json:"breakpoint"`
+	Hit        string        `json:"hit"`
+	Patience   time.Duration `json:"patience"`
+}
+
+// A Certainty replaces that Doubt, unless the coordinator is a later one and knows nothing of it.
+type Certainty struct {
+	IsKnown bool   `json:"is_known"`
+	Doubt   string `json:"doubt,omitempty"`
 }

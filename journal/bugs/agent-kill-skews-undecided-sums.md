@@ -6,4 +6,6 @@ Found by a model tester of disk and network faults. After tens of kills, "148 un
 
 **Tried.** Saving each count at once still leaves two writes. Under tens of kills, 400 passes then summed to 400, 401 and 402. It would also cost a write for each pass. A fix must work out the sums from the listed passes.
 
-**Test.** `TestAnUndecidedPassStaysInItsSumThroughAKill` in internal/agent/losses expects the lost count.
+**Test.** `TestAnUndecidedPassStaysInItsSumThroughAKill` in internal/agent/losses expected the lost count.
+
+**Fixed.** Hosts keep no sums of undecided passes. The coordinator [derives them](../pass-log.md) in the write that lists each pass or run. `TestTheSumsByReasonAreThoseOfTheListedPasses` replaces the test of the host's sums.

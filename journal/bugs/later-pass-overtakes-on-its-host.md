@@ -12,6 +12,8 @@ Found by a test: 13 of the first 152 seeds of `TestFloodsCountsAndConditionsAreA
 
 **Cost.** A capture that follows an untested pass is read twice. One with `--mine` or `--trace` can ask for its callers 10 ms later. Not measured.
 
-**Left.** Stops, snapshots and `error --times` take no turns. By the code, a pass that the agent can judge alone can still overtake one that waits for a reader, as when only some passes' interfaces or requests are in doubt.
+**Left at first.** Stops, snapshots and `error --times` take no turns. By the code, a pass that the agent can judge alone can still overtake one that waits for a reader, as when only some passes' interfaces or requests are in doubt.
 
 **Test.** `TestAFreshCaptureDoesNotOvertakeOneThatWaitsForAReader` and `TestPassesThatALateAgentFindsTogetherAreNumberedByTime` in e2e/sharing, and `TestAPassThatACopyOfItsDiskOffersTooIsOneHit` in internal/coordinator/counts.
+
+**Fixed.** Every pass that has no place yet is [pending](../watermarks.md), whatever its kind. One that counts while an earlier one is untested waits behind it in the reader's queue. `TestAPassThatNeedsNoReaderDoesNotOvertakeOneThatDoes` in e2e/sharing failed before, with an error that the process could compare by itself after one that it could not.

@@ -215,7 +215,7 @@ func (a *Armer) Inventory() hostapi.Inventory {
 		inventory.Processes = append(inventory.Processes, m.Describe())
 	}
 	for id, intent := range a.config.Orders.Get().Intents.ByID {
-		arming := hostapi.Arming{Lost: a.config.Losses.At(id), Faults: a.config.Losses.FaultsAt(id), Warning: a.suspensions.of(id, intent).warning}
+		arming := hostapi.Arming{Faults: a.config.Losses.FaultsAt(id), Warning: a.suspensions.of(id, intent).warning}
 		for _, m := range living {
 			switch s, _ := m.Site(id); {
 			case s.Plan != nil:

@@ -64,21 +64,27 @@ type Config struct {
 	// Unread reports whether some of a breakpoint's passes wait on the disk for a reader, before they can be offered.
 	Unread func(breakpoint int) bool
 	// Untested describes a breakpoint's passes that wait for a reader to say whether they count.
-	Untested func(breakpoint int) hostapi.Unoffered
-	// FleetTime is the clock of the hits' times.
-	FleetTime func() time.Time
+	Untested func(breakpoint int) hitcount.Watermark
+	// FleetTime turns a real time into one on the clock of the hits' times.
+	FleetTime func(real int64) int64
+	// MayPass reports whether some member may pass a breakpoint.
+	MayPass func(breakpoint int) bool
 	// Parked reports whether a thread waits at a breakpoint. The next agent would ask for its verdict again.
 	Parked func(breakpoint int) bool
 	// Now is the host's real time, which outlives the agent.
 	Now func() int64
 	// Losses tells a breakpoint's owner of a pass whose verdict was asked for too late.
 	Losses *losses.Table
+	// Reporting comes before each request is sent.
+	Reporting func(hostapi.CountRequest)
 	// Busy tells the governor of work.
 	Busy func()
 }
 
 // A Table is safe for concurrent use.
 type Table struct {
+	Pending hitcount.Pending
+
 	config  Config
 	changed notify.Signal // of new verdicts, and of new counts
 	resumed sync.Once
@@ -107,6 +113,7 @@ type count struct {
 	settled    atomic.Bool         // it was cleared, and the coordinator knows its last state
 	stalled    atomic.Bool         // the fleet's count waits for another host
 	holdsUp    atomic.Bool         // the coordinator may have been told of passes that are not offered
+	askedAt    atomic.Int64        // when the coordinator last asked for the watermark
 	owesReport atomic.Bool         // and outside a report
 	unstored   []hostapi.HitRecord // as in a request; used by one session at a time
 	sawUnread  time.Time           // when Config.Unread was last true; used by one session at a time
@@ -230,7 +237,7 @@ func (c *count) apply(request hostapi.CountRequest, spans []hitcount.Span) {
 		spans = slices.DeleteFunc(spans, func(s hitcount.Span) bool { return s.First > request.Report.Wanted })
 		c.owesReport.Store(true)
 	}
-	c.account.Apply(spans)
+	c.account.Answer(request.Report, spans)
 }
 
 func (c *count) ask() {
@@ -290,10 +297,7 @@ func (c *count) request() hostapi.CountRequest {
 
 // call sends a request, and takes in its answer.
 func (c *count) call(ctx context.Context, client *rpc.Client, request hostapi.CountRequest) error {
-	c.table.config.Losses.NoteReport(c.Breakpoint)
-	if len(request.Passes) > 0 {
-		c.table.config.Losses.NoteOffer(c.Breakpoint)
-	}
+	c.table.config.Reporting(request)
 	reply, err := hostapi.Count.Call(ctx, client, request)
 	if err != nil {
 		return err
@@ -322,11 +326,12 @@ var errStalled = errors.New("the count is stalled")
 func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error {
 	var recalled chan error // while a recall is awaited
 	var sent hitcount.Report
-	var told hostapi.Unoffered
+	var told hitcount.Watermark
 	unstored := c.recallUnstored()
 	// With --times alone, as every snapshot has, the coordinator gives no shares. So such a count is silent until its first pass,
 	// which spares a write for each host. An older one still reports, since a new coordinator waits to hear from every host.
 	asked := isNew && c.spec.Load().Times > 0 && c.spec.Load().HitCondition == everyPass
+	isSilent := asked
 	if asked {
 		sent.Epoch = c.Epoch.Load()
 	}
@@ -341,15 +346,19 @@ func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error
 		}
 		isOwed := c.owesReport.Swap(false)
 		c.holdsUp.Store(true) // first, so that no Recheck is missed
-		untested := c.table.config.Untested(c.Breakpoint)
+		unplaced := c.unplaced()
 		request := c.request()
+		request.Report.IsLive = unplaced.first != 0 || unplaced.Since != 0 || c.table.config.MayPass(c.Breakpoint)
+		if isSilent {
+			sent.IsLive = request.Report.IsLive
+		}
 		r, first := request.Report, !asked && c.armed.Load()
 		request.WantsShare = !cleared && (first || r.Wanted > r.Decided)
 		passes, early := c.firstOffers(r)
-		request.Passes, request.Unoffered = passes, c.unoffered(untested, r, passes)
+		request.Passes, request.Watermark = passes, c.watermark(unplaced, r, passes)
 		request.Unstored = unstored
-		c.holdsUp.Store(request.Unoffered.Since != 0)
-		if r != sent || request.Unoffered != told || isOwed || first && !cleared || len(request.Passes) > 0 {
+		c.holdsUp.Store(request.Watermark.Since != 0)
+		if told.Through = request.Watermark.Through; r != sent || request.Watermark != told || isOwed || first && !cleared || len(request.Passes) > 0 {
 			err := c.call(ctx, client, request)
 			if errors.Is(err, errStalled) {
 				continue
@@ -357,7 +366,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error
 			if err != nil {
 				return err
 			}
-			sent, told, asked, unstored = r, request.Unoffered, asked || first, nil
+			sent, told, asked, unstored, isSilent = r, request.Watermark, asked || first, nil, false
 			if r.Wanted > r.Decided && c.awaited.Load() == 0 && !pace.Allow() {
 				notify.Sleep(ctx, time.Second/answersPerSecond)
 			}

@@ -43,22 +43,23 @@ func (t *Table) CounterFor(id int, intent hostapi.Intent, plan *hostapi.Plan) (*
 // Unnumbered marks a pass that is to be numbered once it reaches the outbox.
 func (t *Table) Unnumbered(intent hostapi.Intent, record *hostapi.HitRecord) {
 	spec := t.specOf(record.Breakpoint, intent)
-	record.HitCondition, record.Waits = spec.HitCondition, hitlog.Place{Key: spec.Key, Times: spec.Times}
+	record.HitCondition, record.Waits = spec.HitCondition, hitlog.Place{Key: spec.Key, Times: spec.Times, IsKeyed: record.Waits.IsKeyed}
 }
 
 // Judge numbers a pass that has met its condition, and waits for its verdict until ctx ends. If that
 // stays unknown the record AwaitsVerdict, and the outbox keeps it apart until it is known to be a hit.
-// Number takes the pass's number from a counter, or recalls it.
-func (t *Table) Judge(ctx context.Context, intent hostapi.Intent, record *hostapi.HitRecord, number func(*trap.Counter) uint64) pass.Answer {
+// Number takes the pass's number from a counter, or recalls it. Placed is called once the pass has that.
+func (t *Table) Judge(ctx context.Context, intent hostapi.Intent, record *hostapi.HitRecord, number func(*trap.Counter) uint64, placed func()) pass.Answer {
 	t.Unnumbered(intent, record)
 	c, err := t.get(t.specOf(record.Breakpoint, intent))
 	if err != nil {
+		placed()
 		record.GiveUpVerdict()
 		return pass.Yes
 	}
 	c.place(record, number)
 	answer := c.decide(record)
-	if answer != pass.Unknown || ctx.Err() != nil {
+	if placed(); answer != pass.Unknown || ctx.Err() != nil {
 		return answer
 	}
 	c.awaited.Add(1)
@@ -87,7 +88,11 @@ func (c *count) place(record *hostapi.HitRecord, number func(*trap.Counter) uint
 	defer c.mu.Unlock()
 	key := placing{record.ID, record.Waits}
 	place, found := c.places.get(key)
-	if !found {
+	switch {
+	case found:
+	case record.Waits.IsKeyed:
+		place = c.account.PlaceKeyed(func() uint64 { return number(c.Counter) })
+	default:
 		place = number(c.Counter)
 	}
 	c.places.put(key, place)
@@ -129,7 +134,7 @@ func (c *count) decide(record *hostapi.HitRecord) pass.Answer {
 	ruling, isRuled := c.rulingOn(record.ID) // second, since it comes before its span
 	switch {
 	case isRuled && ruling.Met:
-		record.Judgement = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(ruling.Number)}
+		record.Judgement, record.Doubt = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(ruling.Number)}, cmp.Or(ruling.Doubt, record.Doubt)
 		if ruling.unstored {
 			record.Epoch = c.Epoch.Load()
 		}
@@ -137,6 +142,7 @@ func (c *count) decide(record *hostapi.HitRecord) pass.Answer {
 	case isRuled:
 		return pass.No
 	case verdict == hitcount.Void:
+		record.Waits.IsKeyed = true
 		c.place(record, nextPlace)
 		return c.decide(record)
 	case verdict == hitcount.Undecided, verdict == hitcount.Met && c.spec.Load().Times > 0:

@@ -17,6 +17,7 @@ import (
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -37,8 +38,8 @@ func TestOnlyACountWithNothingToSayIsSilent(t *testing.T) {
 			defer db.Close()
 			table := New(Config{
 				Counters: must.Get(trap.OpenCounters(filepath.Join(t.TempDir(), "counts"))), Outbox: must.Get(outbox.Open(db, new(losses.Table))),
-				Now: func() int64 { return 1 }, Unread: func(int) bool { return false }, Losses: new(losses.Table),
-				Untested: func(int) (none hostapi.Unoffered) { return none },
+				Now: func() int64 { return 1 }, Unread: func(int) bool { return false }, Reporting: func(hostapi.CountRequest) {}, MayPass: func(int) bool { return true },
+				Untested: func(int) (none hitcount.Watermark) { return none },
 			})
 			c := must.Get(table.get(Spec{Breakpoint: 1, Key: 7, HitCondition: test.condition, Times: 1}))
 			c.arm()

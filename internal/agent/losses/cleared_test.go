@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/passlog"
 )
 
 func TestAClearedBreakpointsLostPassesAreListed(t *testing.T) {
@@ -17,16 +19,20 @@ func TestAClearedBreakpointsLostPassesAreListed(t *testing.T) {
 		dir, orders := members.RunDir(filepath.Join(t.TempDir(), "run")), hostapi.Orders{Fleet: "ours"}
 		orders.Intents = orders.Intents.With(1, hostapi.Intent{})
 		first := must.Get(Open(dir, orders, func() {}, time.Now))
-		first.NoteBacklog(Unread, Backlog{Stored: 3, Waiting: map[int]int{1: 3}})
+		first.EditPasses(func(passes *passlog.Log) {
+			for number := range uint64(3) {
+				passes.Wait(passlog.Key{Number: number + 1}, 1, 0)
+			}
+		})
 		first.NoteUnsent([]UnsentHit{{1, Span{1, hitlog.Stamp{Run: 7, Number: 1}}}})
 		first.Flush()
 
 		orders.Intents = orders.Intents.Without(1)
 		withEmptyDisk := must.Get(Open(dir, orders, func() {}, time.Now))
-		withEmptyDisk.NoteBacklog(Unread, Backlog{})
+		withEmptyDisk.EditPasses(func(passes *passlog.Log) {
+			passes.Recover(func(passlog.Key) (passlog.State, hitlog.Stamp) { return passlog.Ended, hitlog.Stamp{} })
+		})
 		withEmptyDisk.SettleUnsent(nil, nil)
-		if runs := withEmptyDisk.RunsToList(true); len(runs) != 1 || runs[0].Passes != 4 {
-			t.Errorf("4 passes were lost, and the runs are %+v", runs)
-		}
+		expectTold(t, withEmptyDisk, 1, api.Fault{Reason: api.WaitedOnLostDisk, Passes: 4})
 	})
 }

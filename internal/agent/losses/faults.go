@@ -15,7 +15,8 @@ type (
 
 // Unlisted adds to the runs what is new in a stub's totals of the faults that it wrote no entries for.
 // A pass that may have read freed memory was still found to be no hit, so it is not undecided.
-func (l *Table) Unlisted(from Source, breakpoint int, totals unlistedCounts) {
+// FaultedOn names the condition that has had a fault.
+func (l *Table) Unlisted(from Source, breakpoint int, totals unlistedCounts, faultedOn func(cond.Fault) string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	counted := l.counts.InRuns[from.Incarnation][breakpoint]
@@ -24,7 +25,7 @@ func (l *Table) Unlisted(from Source, breakpoint int, totals unlistedCounts) {
 	}
 	for i, total := range totals {
 		if fault := cond.Fault(i); total != counted[i] && fault != cond.MayBeFreed {
-			l.addToRun(runKey{from, breakpoint, fault.Error()}, int(total-counted[i]))
+			l.addToRun(runKey{Source: from, Breakpoint: breakpoint, Reason: fault.Error(), FaultedOn: faultedOn(fault)}, int(total-counted[i]))
 		}
 	}
 	if l.counts.InRuns[from.Incarnation] == nil {
@@ -33,7 +34,7 @@ func (l *Table) Unlisted(from Source, breakpoint int, totals unlistedCounts) {
 	l.counts.InRuns[from.Incarnation][breakpoint] = totals
 }
 
-// Faulted charges a breakpoint with what is new in the totals of one process's stub.
+// Faulted takes from the totals of one process's stub the passes that were ruled out in doubt. Its other faults are listed as undecided.
 func (l *Table) Faulted(incarnation uint64, breakpoint int, totals faultCounts) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -41,13 +42,12 @@ func (l *Table) Faulted(incarnation uint64, breakpoint int, totals faultCounts) 
 	if totals == counted {
 		return
 	}
-	for fault, total := range totals {
-		if total < counted[fault] { // it has been armed anew
-			counted[fault] = 0
-		}
-		if total > counted[fault] {
-			l.chargeFault(breakpoint, api.Fault{Reason: cond.Fault(fault).Error(), Passes: int(total - counted[fault])})
-		}
+	total, before := totals[cond.MayBeFreed], counted[cond.MayBeFreed]
+	if total < before { // it has been armed anew
+		before = 0
+	}
+	if total > before {
+		l.chargeFault(breakpoint, api.Fault{Reason: api.MayBeFreed, Passes: int(total - before)})
 	}
 	if l.counts.ByStub[incarnation] == nil {
 		l.counts.ByStub[incarnation] = map[int]faultCounts{}
@@ -55,8 +55,8 @@ func (l *Table) Faulted(incarnation uint64, breakpoint int, totals faultCounts) 
 	l.counts.ByStub[incarnation][breakpoint] = totals
 }
 
-// Fail counts a pass on which a reader could not evaluate a condition.
-func (l *Table) Fail(breakpoint int, reason string) {
+// RuledOut counts a pass that a reader found to be no hit, though with a doubt.
+func (l *Table) RuledOut(breakpoint int, reason string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.chargeFault(breakpoint, api.Fault{Reason: reason, Passes: 1})
@@ -86,9 +86,10 @@ func (l *Table) CountCopy(breakpoint int) int {
 
 func (l *Table) chargeFault(breakpoint int, fault api.Fault) {
 	l.counts.Faults[breakpoint] = api.AddFaults(l.counts.Faults[breakpoint], fault)
-	l.charge(breakpoint, 0)
+	l.noteNews()
 }
 
+// FaultsAt returns the sums that no listed pass stands for: of passes that were ruled out in doubt, and of members that began unarmed.
 func (l *Table) FaultsAt(breakpoint int) []api.Fault {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -105,7 +106,7 @@ func (l *Table) NewCondition(breakpoint int) {
 	for _, byBreakpoint := range l.counts.ByStub { // the stubs count a new edition's from 0
 		delete(byBreakpoint, breakpoint)
 	}
-	l.charge(breakpoint, 0)
+	l.noteNews()
 }
 
 // forgetFaults drops those of the breakpoints that have gone.

@@ -11,6 +11,7 @@ import (
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/passlog"
 )
 
 // agentsOfOneBoot returns a way to start each in turn. None saves by its timer, as if each were killed first.
@@ -25,45 +26,82 @@ func agentsOfOneBoot(t *testing.T) (next func() *Table) {
 	}
 }
 
+// told sums up a breakpoint's runs, as the coordinator does once they are listed.
+func told(l *Table, breakpoint int) (faults []api.Fault) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, run := range l.counts.Runs {
+		if run.Breakpoint == breakpoint && run.GivenUp && !run.Withdrawn {
+			faults = api.AddFaults(faults, api.Fault{Reason: run.Reason, Passes: run.Passes})
+		}
+	}
+	return faults
+}
+
+func lostAt(l *Table, breakpoint int) (passes int) {
+	for _, fault := range told(l, breakpoint) {
+		passes += fault.Passes
+	}
+	return passes
+}
+
 func expectTold(t *testing.T, l *Table, breakpoint int, want ...api.Fault) {
 	t.Helper()
-	if l.Flush(); !slices.Equal(l.FaultsAt(breakpoint), want) {
-		t.Errorf("the owner of %d is told %+v, and not %+v", breakpoint, l.FaultsAt(breakpoint), want)
+	if l.Flush(); !slices.Equal(told(l, breakpoint), want) {
+		t.Errorf("the owner of %d is told %+v, and not %+v", breakpoint, told(l, breakpoint), want)
 	}
 }
 
-func TestAPassIsInTheSumsBeforeItLeavesItsRing(t *testing.T) {
+func TestAHitIsAmongTheUnsentBeforeItLeavesItsRing(t *testing.T) {
 	next := agentsOfOneBoot(t)
-	killed := next()
-	killed.InRing(Uncounted, 1, +2)
-	killed.NoteBacklog(Uncounted, Backlog{Stored: 2, Waiting: map[int]int{1: 2}})
-	killed.Depart(Departure{Incarnation: 9, Unsafe: []uint64{1}, Queued: []QueuedPass{{Uncounted, 1}}}, func() {
+	unsent := []UnsentHit{{1, Span{1, hitlog.Stamp{Run: 7, Number: 1}}}}
+	next().Depart(Departure{Incarnation: 9, Places: []uint64{1}, Unsent: unsent}, func() {
 		l := next()
-		if !l.HasDeparted(9, 1) || l.HasDeparted(9, 2) {
-			t.Error("the next agent would not take just the second pass from the ring")
+		if !l.HasDeparted(passlog.Key{Incarnation: 9, Number: 1}) || l.HasDeparted(passlog.Key{Incarnation: 9, Number: 2}) {
+			t.Error("the next agent would not take just the second hit from the ring")
 		}
-		l.NoteBacklog(Uncounted, Backlog{})
+		l.SettleUnsent(nil, nil)
 		expectTold(t, l, 1, api.Fault{Reason: api.WaitedOnLostDisk, Passes: 1})
 	})
 }
 
 func TestThePassesThatAnOldDiskHasAreNotLost(t *testing.T) {
-	l := agentsOfOneBoot(t)()
-	l.NoteBacklog(Uncounted, Backlog{Stored: 20, Waiting: map[int]int{1: 10, 2: 10}})
-	l.NoteBacklog(Uncounted, Backlog{Stored: 14, Waiting: map[int]int{1: 10, 2: 4}})
+	next := agentsOfOneBoot(t)
+	next().EditPasses(func(passes *passlog.Log) {
+		for number := range 20 {
+			passes.Wait(passlog.Key{Number: uint64(number + 1)}, 1+number/10, 0)
+		}
+	})
+	l := next()
+	l.EditPasses(func(passes *passlog.Log) {
+		passes.Recover(func(pass passlog.Key) (passlog.State, hitlog.Stamp) {
+			if pass.Number > 14 {
+				return passlog.Ended, hitlog.Stamp{}
+			}
+			return passlog.Waiting, hitlog.Stamp{}
+		})
+	})
 	expectTold(t, l, 1)
 	expectTold(t, l, 2, api.Fault{Reason: api.WaitedOnLostDisk, Passes: 6})
 }
 
-func TestPassesThatWereOfferedMayNotBeLost(t *testing.T) {
+func TestTheFileOfPassesStaysSmallAndOutlivesACutFrame(t *testing.T) {
 	next := agentsOfOneBoot(t)
-	killed := next()
-	killed.NoteBacklog(Uncounted, Backlog{Stored: 5, Waiting: map[int]int{1: 3, 2: 2}})
-	killed.NoteOffer(1)
 	l := next()
-	l.NoteBacklog(Uncounted, Backlog{})
-	expectTold(t, l, 1, api.Fault{Reason: api.AtMostOnLostDisk, Passes: 3})
-	expectTold(t, l, 2, api.Fault{Reason: api.WaitedOnLostDisk, Passes: 2})
+	for number := range uint64(10_000) {
+		l.EditPasses(func(passes *passlog.Log) {
+			passes.Wait(passlog.Key{Number: number + 2}, 1, 0)
+			passes.End(passlog.Key{Number: number + 1})
+		})
+	}
+	if size := must.Get(os.Stat(l.passes.path)).Size(); size > 2*spareBytes {
+		t.Errorf("for one pass, the file has %d bytes", size)
+	}
+	must.Succeed(t, appendTo(l.passes.path, []byte{40, 1}))
+	next().EditPasses(func(passes *passlog.Log) { passes.Wait(passlog.Key{Number: 1}, 1, 0) })
+	if l := next(); l.passes.Len() != 2 || !l.HasDeparted(passlog.Key{Number: 10_001}) {
+		t.Errorf("the log has %d passes", l.passes.Len())
+	}
 }
 
 func TestHitsThatReturnWithTheirDiskAreLostNoMore(t *testing.T) {
@@ -74,8 +112,8 @@ func TestHitsThatReturnWithTheirDiskAreLostNoMore(t *testing.T) {
 	onEmptyDisk.Flush()
 	l := next()
 	l.SettleUnsent(hitlog.Versions{7: 1}, hitlog.Versions{7: 1})
-	if l.Flush(); l.At(1) != 0 || len(l.FaultsAt(1)) > 0 {
-		t.Errorf("the hit is listed, and its owner is told of %d: %+v", l.At(1), l.FaultsAt(1))
+	if l.Flush(); len(told(l, 1)) > 0 {
+		t.Errorf("the hit is listed, and its owner is told %+v", told(l, 1))
 	}
 	if runs := l.RunsToList(true); len(runs) != 1 || !runs[0].Withdrawn {
 		t.Errorf("the runs are %+v", runs)

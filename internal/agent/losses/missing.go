@@ -2,7 +2,6 @@ package losses
 
 import (
 	"slices"
-	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hitlog"
@@ -22,8 +21,6 @@ type missingHits struct {
 type runCharge struct {
 	Passes int `json:"passes"`
 	Run    Run `json:"run"`
-	// Overtaken matters only for passes that waited; see NoteReport.
-	Overtaken bool `json:"overtaken,omitempty"`
 }
 
 // chargeMissing tells the owners of the hits that came after some write.
@@ -49,7 +46,7 @@ func (l *Table) chargeForNow(breakpoint, lost int, reason string) runCharge {
 		reason = api.AtMostOnLostDisk
 	}
 	l.chargeLost(breakpoint, Source{}, lost, reason)
-	return runCharge{Passes: lost, Run: *l.openRuns[runKey{Source{}, breakpoint, reason}]}
+	return runCharge{Passes: lost, Run: *l.openRuns[givenUp(Source{}, breakpoint, reason)]}
 }
 
 func (l *Table) addMissing(missing missingHits) {
@@ -95,24 +92,11 @@ func (l *Table) takeBackReturned(here, there hitlog.Versions) {
 	}
 }
 
-// takeBack takes some passes out of the sums. A listed run cannot shrink, so theirs is withdrawn, and its other passes get a new one.
+// takeBack takes some passes out of their run. A listed run cannot shrink, so it is withdrawn, and its other passes get a new one.
 func (l *Table) takeBack(c runCharge) {
-	run, id := &c.Run, c.Run.Breakpoint
-	if i := slices.IndexFunc(l.counts.Runs, func(r *Run) bool { return r.ID == run.ID }); i >= 0 {
-		run = l.counts.Runs[i]
-	} else {
-		l.counts.Runs = append(l.counts.Runs, run)
-	}
-	if l.openRuns[run.runKey] == run {
-		delete(l.openRuns, run.runKey)
-	}
-	run.Withdrawn, run.listed, run.due = true, 0, time.Time{}
-	if run.Passes > c.Passes {
+	if run := l.withdraw(c.Run); run.Passes > c.Passes {
 		l.addToRun(run.runKey, run.Passes-c.Passes)
 		l.moveCharges(run.ID, l.openRuns[run.runKey])
 	}
-	faults := api.AddFaults(l.counts.Faults[id], api.Fault{Reason: run.Reason, Passes: -c.Passes})
-	l.counts.Faults[id] = slices.DeleteFunc(faults, func(f api.Fault) bool { return f.Passes <= 0 && f.Members == 0 })
-	l.charge(id, -min(c.Passes, l.counts.ByBreakpoint[id]))
-	l.RunsChanged.Broadcast()
+	l.saveSoon()
 }

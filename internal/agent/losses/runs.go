@@ -46,6 +46,13 @@ type runKey struct {
 	Source
 	Breakpoint int    `json:"breakpoint"`
 	Reason     string `json:"reason"`
+	// GivenUp and FaultedOn are the Skipped and FaultedOn of its hitlog.Record.
+	GivenUp   bool   `json:"given_up,omitempty"`
+	FaultedOn string `json:"faulted_on,omitempty"`
+}
+
+func givenUp(from Source, breakpoint int, reason string) runKey {
+	return runKey{Source: from, Breakpoint: breakpoint, Reason: reason, GivenUp: true}
 }
 
 func (r *Run) hasEnded(now time.Time) bool {
@@ -69,14 +76,34 @@ func (l *Table) nextRunID() string {
 	return fmt.Sprintf("%012x-%d", l.counts.Stamp.Epoch>>16, l.counts.LastRun)
 }
 
-// NewRun returns a run that the caller lists. It is in none of the table's sums.
+// NewRun returns a run that the caller lists.
 func (l *Table) NewRun(breakpoint, passes int, reason string) Run {
 	defer l.Flush() // so that the next agent gives its ID to no other
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.saveSoon()
+	return l.newRun(runKey{Breakpoint: breakpoint, Reason: reason}, passes)
+}
+
+func (l *Table) newRun(key runKey, passes int) Run {
 	now := l.fleetTime()
-	return Run{runKey: runKey{Breakpoint: breakpoint, Reason: reason}, ID: l.nextRunID(), Passes: passes, First: now, Last: now}
+	return Run{runKey: key, ID: l.nextRunID(), Passes: passes, First: now, Last: now}
+}
+
+// withdraw takes a run off the list, even if it has been forgotten since some copy of it was made. It returns the run as it is now.
+func (l *Table) withdraw(copied Run) *Run {
+	run := &copied
+	if i := slices.IndexFunc(l.counts.Runs, func(r *Run) bool { return r.ID == run.ID }); i >= 0 {
+		run = l.counts.Runs[i]
+	} else {
+		l.counts.Runs = append(l.counts.Runs, run)
+	}
+	if l.openRuns[run.runKey] == run {
+		delete(l.openRuns, run.runKey)
+	}
+	run.Withdrawn, run.listed, run.due = true, 0, time.Time{}
+	l.RunsChanged.Broadcast()
+	return run
 }
 
 // RunsToList returns the runs that have grown, and whose turn has come unless all are wanted. The caller must list them.
@@ -122,9 +149,13 @@ func (l *Table) HasRuns() bool {
 	return len(l.counts.Runs) > 0
 }
 
-// GiveUp counts passes that will have no records of their own, and lists them as a run.
+// GiveUp lists passes that will have no records of their own as a run.
 func (l *Table) GiveUp(breakpoint int, from Source, passes int, reason string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.chargeLost(breakpoint, from, passes, reason)
+}
+
+func (l *Table) chargeLost(breakpoint int, from Source, lost int, reason string) {
+	l.addToRun(givenUp(from, breakpoint, reason), lost)
 }

@@ -3,8 +3,8 @@ package losses
 import (
 	"slices"
 
-	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/passlog"
 )
 
 // maxUnsent bounds the list while the coordinator is away. Past it, a run's writes share an entry.
@@ -58,6 +58,7 @@ func (l *Table) addUnsent(hits []UnsentHit) {
 func (l *Table) SettleUnsent(here, there hitlog.Versions) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.editPasses(func(passes *passlog.Log) { passes.Compare(here, there) })
 	l.takeBackReturned(here, there)
 	l.counts.Unsent = slices.DeleteFunc(l.counts.Unsent, func(unsent unsentHits) bool {
 		run, last := unsent.Last.Run, unsent.Last.Number
@@ -71,10 +72,4 @@ func (l *Table) SettleUnsent(here, there hitlog.Versions) {
 		return true
 	})
 	l.forgetInherited()
-}
-
-func (l *Table) chargeLost(breakpoint int, from Source, lost int, reason string) {
-	l.addToRun(runKey{from, breakpoint, reason}, lost)
-	l.chargeFault(breakpoint, api.Fault{Reason: reason, Passes: lost})
-	l.charge(breakpoint, lost)
 }

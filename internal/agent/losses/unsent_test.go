@@ -23,7 +23,7 @@ func TestOnlyHitsThatNeitherDiskHasCountAsLost(t *testing.T) {
 		for i := range uint64(writes) {
 			killed.NoteUnsent([]UnsentHit{{1, Span{i + 1, hitlog.Stamp{Run: run, Number: i + 1}}}})
 		}
-		if killed.SettleUnsent(nil, nil); killed.counts.ByBreakpoint[1] != 0 {
+		if killed.SettleUnsent(nil, nil); lostAt(killed, 1) != 0 {
 			t.Fatal("hits that were stored during an exchange count as lost")
 		}
 		next := must.Get(Open(dir, orders, func() {}, time.Now))
@@ -31,8 +31,8 @@ func TestOnlyHitsThatNeitherDiskHasCountAsLost(t *testing.T) {
 		for range 2 {
 			next.SettleUnsent(hitlog.Versions{run: uint64(c.here)}, hitlog.Versions{run: uint64(c.there)})
 		}
-		if next.Flush(); next.At(1) != c.lost {
-			t.Errorf("with %+v, %d count as lost", c, next.At(1))
+		if next.Flush(); lostAt(next, 1) != c.lost {
+			t.Errorf("with %+v, %d count as lost", c, lostAt(next, 1))
 		}
 	}
 }
@@ -50,7 +50,7 @@ func TestACountThatMayBeTooHighSaysSo(t *testing.T) {
 		next.due = true // so that no timer writes after the folder has gone
 		next.SettleUnsent(nil, hitlog.Versions{run: there})
 		next.Flush()
-		if got := next.FaultsAt(1); len(got) != 1 || got[0] != (api.Fault{Reason: reason, Passes: 1}) {
+		if got := told(next, 1); len(got) != 1 || got[0] != (api.Fault{Reason: reason, Passes: 1}) {
 			t.Errorf("with %d of 2 writes delivered, the owner is told %+v", there, got)
 		}
 	}

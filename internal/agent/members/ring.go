@@ -3,6 +3,7 @@ package members
 import (
 	"sync"
 
+	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/inject/trap"
 )
 
@@ -60,4 +61,5 @@ type TakenHit struct {
 	trap.Hit
 	IsAhead         bool
 	Asking, Listing *Turn
+	Counting        *hitcount.Turn // nil unless its breakpoint has a count
 }

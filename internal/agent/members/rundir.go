@@ -146,6 +146,8 @@ func (d RunDir) OrdersFile() string { return d.Path("orders") }
 
 func (d RunDir) EnrolmentFile() string { return d.Path("enrolment") }
 
+func (d RunDir) PassesFile() string { return d.Path("passes") }
+
 func (d RunDir) LossesFile() string { return d.Path("losses") }
 
 // Save lets a process go on after a failure, since only the next agent needs the record.
@@ -186,6 +188,11 @@ func WriteJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
+	return WriteFile(path, data)
+}
+
+// WriteFile replaces a file of a run folder at one stroke.
+func WriteFile(path string, data []byte) error {
 	if err := RunDir(filepath.Dir(path)).Create(); err != nil { // it may have been removed
 		return err
 	}

@@ -28,7 +28,11 @@ func TestAPassThatHasNoRoomToWaitEndsItsCount(t *testing.T) {
 	}
 	kept := ""
 	must.Get(o.JudgeOldest(1, func(pass *hostapi.HitRecord) bool { kept += pass.ID; return false }))
-	if o.losses.Flush(); kept[:2] != "01" || len(kept)+o.losses.At(1) != len(passes) {
-		t.Errorf("the passes %s were kept, and %d counted as skipped", kept, o.losses.At(1))
+	skipped := 0
+	for _, run := range o.losses.RunsToList(true) {
+		skipped += run.Passes
+	}
+	if kept[:2] != "01" || len(kept)+skipped != len(passes) {
+		t.Errorf("the passes %s were kept, and %d counted as skipped", kept, skipped)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,9 +41,7 @@ type Outbox struct {
 	log           hitlog.Watched
 	unlistedSince *hitlog.Versions // what the coordinator had when the disk refused listDropped; only Offer uses it
 	losses        *losses.Table
-	writer        hitlog.Run   // see losses.Backlog
 	overdue       atomic.Int32 // writes; see unlessStalled
-	noting        sync.Mutex   // see noteBacklog
 	removing      sync.Mutex   // see removeWhenAble
 	Changed       notify.Signal
 	PassesChanged notify.Signal // of those that await their verdicts
@@ -72,8 +69,10 @@ type Outbox struct {
 type Watcher interface {
 	// Written says that new hits are in the host's log.
 	Written(losses.Span, []hostapi.HitRecord)
-	// Left says that a queue lacks some passes. It comes before that queue's backlog is noted.
-	Left(queue string, ids []string)
+	// Ending says that some waiting passes need the disk no more. It comes before they leave it.
+	Ending(ids []string)
+	// Left says that some passes wait no more. It follows Written.
+	Left(ids []string)
 	// Delivered says which writes the coordinator has.
 	Delivered(hitlog.Versions)
 }
@@ -85,12 +84,11 @@ type queuedHit struct {
 }
 
 func Open(db *store.DB, lost *losses.Table) (o *Outbox, err error) {
-	o = &Outbox{db: db, losses: lost, writer: hitlog.NewRun(), expected: map[int]int{}, standingIn: map[string]bool{}, version: 1}
+	o = &Outbox{db: db, losses: lost, expected: map[int]int{}, standingIn: map[string]bool{}, version: 1}
 	o.log = hitlog.Watched{Log: hitlog.Log{Limits: KeptHits, Run: hitlog.NewRun()}, Dropped: o.noteDropped}
 	o.dropped.unsaved = map[string]trace{}
 	o.lastUnread, o.unsent = map[int]time.Time{}, map[int]uint64{}
 	o.fleet, err = logNames.Load(db, "fleet")
-	o.resumeBacklog()
 	return o, errors.Join(err, o.queueStandIns())
 }
 
@@ -212,8 +210,7 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 		for _, hit := range saved {
 			records = append(records, hit.record)
 		}
-		isOnDisk := o.unlessStalled(func() error { return o.put(records, func(*store.Tx) {}) }) == nil
-		if !isOnDisk {
+		if o.unlessStalled(func() error { return o.save(records, func(*store.Tx) {}) }) != nil {
 			var hits []hostapi.HitRecord
 			if hits, saved = firstLoad(waiting, judge); len(saved) == 0 {
 				notify.Sleep(ctx, time.Second/writesPerSecond)
@@ -224,16 +221,7 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 				continue
 			}
 		}
-		o.losses.Together(func() { // or a pass might be noted as on the disk, and not yet as in its ring too
-			if isOnDisk {
-				o.noteWaiting(records)
-			} else if o.Watcher != nil {
-				for _, hit := range saved {
-					o.Watcher.Left(losses.Uncounted, []string{hit.record.ID})
-				}
-			}
-			o.dequeue(saved)
-		})
+		o.dequeue(saved)
 	}
 	return nil
 }
@@ -287,15 +275,6 @@ func firstLoad(queue []queuedHit, judge func(*hostapi.HitRecord) bool) (hits []h
 }
 
 func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
-	err := o.put(records, also)
-	if err == nil {
-		o.noteWaiting(records)
-	}
-	return err
-}
-
-// put is save, but leaves noteWaiting to its caller.
-func (o *Outbox) put(records []hostapi.HitRecord, also func(*store.Tx)) error {
 	var hits, passes []hostapi.HitRecord
 	for _, record := range records {
 		if record.AwaitsVerdict() {
@@ -311,7 +290,7 @@ func (o *Outbox) put(records []hostapi.HitRecord, also func(*store.Tx)) error {
 	err := o.addHits(func(tx *store.Tx) []hostapi.HitRecord {
 		added := o.log.Add(tx, "", hits...)
 		o.dropStandIns(tx, hits)
-		refused = putPasses(tx, passes, o.writer)
+		refused = putPasses(tx, passes)
 		also(tx)
 		return added
 	})
@@ -323,12 +302,6 @@ func (o *Outbox) put(records []hostapi.HitRecord, also func(*store.Tx)) error {
 		o.losses.GiveUp(breakpoint, losses.Source{}, 1, api.TooManyWaited)
 	}
 	return nil
-}
-
-func (o *Outbox) noteWaiting(saved []hostapi.HitRecord) {
-	if slices.ContainsFunc(saved, func(r hostapi.HitRecord) bool { return r.AwaitsVerdict() }) {
-		o.noteBacklog()
-	}
 }
 
 // addHits is update for a change that returns the hits that it has added to the log.

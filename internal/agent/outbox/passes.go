@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"time"
 
-	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
@@ -47,12 +46,11 @@ func passesOf(breakpoint int) store.Log[hostapi.HitRecord] {
 }
 
 // putPasses returns the breakpoint of each pass for which there is no room.
-func putPasses(tx *store.Tx, passes []hostapi.HitRecord, writer hitlog.Run) (refused []int) {
+func putPasses(tx *store.Tx, passes []hostapi.HitRecord) (refused []int) {
 	if len(passes) == 0 {
 		return nil
 	}
 	editRoom(tx, func(room *waitingRoom) {
-		room.Writer = writer
 		for _, pass := range passes {
 			if stored, found := passWithID(tx, pass.Breakpoint, pass.ID); found && stored.Waits == pass.Waits { // by the last agent
 				continue
@@ -116,14 +114,17 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 		}
 	})
 	var hits []hostapi.HitRecord
-	var done []int // of passes
+	var done []int    // of passes
+	var safe []string // the ids of those that need this disk no more
 	renumbered := map[uint64]hostapi.HitRecord{}
 	for i, pass := range passes {
 		switch keep := judge(&pass); {
 		case !keep:
-			done = append(done, i)
+			done, safe = append(done, i), append(safe, pass.ID)
 		case !pass.AwaitsVerdict():
-			done, hits = append(done, i), append(hits, pass)
+			if done, hits = append(done, i), append(hits, pass); !pass.IsFirstStoredByHost() {
+				safe = append(safe, pass.ID)
+			}
 		case pass.Waits != passes[i].Waits:
 			renumbered[indexes[i]] = pass
 		}
@@ -132,7 +133,9 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 		return 0, err
 	}
 	defer o.Touch()
-	defer o.noteBacklog()
+	if o.Watcher != nil {
+		o.Watcher.Ending(safe)
+	}
 	var left []string
 	err = o.addHits(func(tx *store.Tx) (added []hostapi.HitRecord) {
 		if first, _ := log.Get(tx, indexes[0]); first.ID != passes[0].ID { // they have been dropped
@@ -158,7 +161,7 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 		return added
 	})
 	if err == nil && o.Watcher != nil {
-		o.Watcher.Left(losses.Uncounted, left)
+		o.Watcher.Left(left)
 	}
 	return len(done) + len(renumbered), err
 }
@@ -170,7 +173,20 @@ func (o *Outbox) FullSince(breakpoint int) int64 {
 }
 
 // CountUnjudged returns how many of a breakpoint's passes wait.
-func (o *Outbox) CountUnjudged(breakpoint int) uint64 {
-	room, _ := waitingRooms.Load(o.db, "passes") // a damaged file restarts the agent
-	return uint64(room.Waiting[breakpoint])
+func (o *Outbox) CountUnjudged(breakpoint int) uint64 { return uint64(o.Waiting()[breakpoint]) }
+
+// Stored returns the ids of a fleet's waiting passes, with their breakpoints.
+func (o *Outbox) Stored(fleet string) map[string]int {
+	ids := map[string]int{}
+	_ = o.db.View(func(tx *store.Tx) { // a damaged file restarts the agent
+		if logNames.At(tx, "fleet") != fleet {
+			return
+		}
+		for _, breakpoint := range breakpointsWithPasses(tx) {
+			for _, pass := range store.Log[struct{ ID string }](passesOf(breakpoint)).After(tx, 0) {
+				ids[pass.ID] = breakpoint
+			}
+		}
+	})
+	return ids
 }

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
@@ -44,7 +43,7 @@ func firstWrite(queue []queuedHit) []queuedHit {
 
 // A waitingRoom sums up the passes that wait to be counted.
 type waitingRoom struct {
-	losses.Backlog
+	Waiting   map[int]int   `json:"waiting,omitempty"`    // by breakpoint
 	Bytes     map[int]int   `json:"bytes,omitempty"`      // by breakpoint
 	FullSince map[int]int64 `json:"full_since,omitempty"` // see Outbox.FullSince
 }
@@ -72,7 +71,6 @@ func (r *waitingRoom) enter(pass hostapi.HitRecord) hostapi.HitRecord {
 	if own := r.Bytes[pass.Breakpoint]; own >= waitingBytesEach || own > 0 && all >= waitingBytes {
 		pass = stripped(pass, "too many passes were waiting to be counted")
 	}
-	r.Stored++
 	r.Waiting[pass.Breakpoint]++
 	r.Bytes[pass.Breakpoint] += bytesOf(&pass)
 	return pass
@@ -89,29 +87,8 @@ func (r *waitingRoom) leave(pass *hostapi.HitRecord) {
 	}
 }
 
-// resumeBacklog is the first noteBacklog. An old or empty disk then counts on from the last agent's total,
-// or else the loss of that disk in turn could go unnoticed.
-func (o *Outbox) resumeBacklog() {
-	last := o.losses.LastBacklog(losses.Uncounted).Stored
-	o.noteBacklog()
-	found := o.losses.LastBacklog(losses.Uncounted)
-	total, hasReturned := o.losses.ResumeAt(found, last)
-	if total == found.Stored && !hasReturned {
-		return
-	}
-	err := o.db.Update(func(tx *store.Tx) { // the database reports its own trouble
-		editRoom(tx, func(room *waitingRoom) { room.Stored, room.Writer = total, o.writer })
-	})
-	if o.noteBacklog(); err == nil && hasReturned {
-		o.losses.TakeBack(found, nil)
-	}
-}
-
-// noteBacklog follows each change of the passes that wait.
-func (o *Outbox) noteBacklog() {
-	o.noting.Lock()
-	defer o.noting.Unlock()
-	if room, err := waitingRooms.Load(o.db, "passes"); err == nil { // a damaged file restarts the agent
-		o.losses.NoteBacklog(losses.Uncounted, room.Backlog)
-	}
+// Waiting counts the passes that wait, by breakpoint.
+func (o *Outbox) Waiting() map[int]int {
+	room, _ := waitingRooms.Load(o.db, "passes") // a damaged file restarts the agent
+	return room.Waiting
 }

@@ -33,7 +33,7 @@ type Action uint8
 const (
 	// Trace copies the stacks of a thread that holds the clock, to see whose request it serves. See Traced.
 	Trace Action = iota
-	// Count numbers the pass. If Holds, it waits a little for the verdict. See Counted.
+	// Count numbers the pass. If Holds, it waits a little for the verdict. See Counted and Defer.
 	Count
 	// Test asks a reader while the thread holds the clock. See Read and Refused.
 	Test
@@ -41,7 +41,7 @@ const (
 	Stop
 	// Capture copies the request, and lets its thread go on. See Captured.
 	Capture
-	// Ask has a reader read the copy, however long that takes. See Read, ReaderFailed and Handed.
+	// Ask has a reader read the copy, however long that takes, or waits behind the passes that need one. See Read, ReaderFailed, Undefer and Handed.
 	Ask
 
 	// List ends a hit. If its count is not known yet, the outbox keeps it apart until it is.
@@ -75,15 +75,16 @@ const readerAttempts = 5
 type Pass struct {
 	condition, request, count Answer
 
-	holds        bool
-	handles      bool
-	vouched      bool
-	traced       bool // a copy has been searched for its request
-	numbered     bool
-	captured     bool
-	wantsReading bool // for its message or its trace id
-	handed       bool
-	failures     int
+	holds                 bool
+	handles               bool
+	vouched               bool
+	traced                bool // a copy has been searched for its request
+	numbered              bool
+	deferred, wasDeferred bool
+	captured              bool
+	wantsReading          bool // for its message or its trace id
+	handed                bool
+	failures              int
 
 	refusal, unreadable, noValue string
 }
@@ -126,8 +127,10 @@ func (p *Pass) Next() Action {
 		return Done
 	case p.noValue != "", p.unreadable != "" && !p.Qualifies():
 		return ListUndecided
-	case p.Qualifies() && !p.numbered:
+	case p.Qualifies() && !p.numbered && !p.deferred:
 		return Count // only now, so that no number goes to a pass that does not count
+	case p.unreadable != "" && p.deferred:
+		return Ask
 	case p.unreadable != "":
 		return List
 	case p.holds && p.request == Unknown && !p.traced:
@@ -138,7 +141,7 @@ func (p *Pass) Next() Action {
 		return Stop
 	case !p.captured:
 		return Capture
-	case p.NeedsVerdict() || p.wantsReading:
+	case p.NeedsReader() || p.deferred:
 		return Ask
 	}
 	return List
@@ -155,6 +158,9 @@ func (p *Pass) Holds() bool { return p.holds }
 
 // NeedsVerdict reports whether only a reader can say if the pass counts.
 func (p *Pass) NeedsVerdict() bool { return p.condition == Unknown || p.request == Unknown && p.traced }
+
+// NeedsReader reports whether there is a copy, and a question about it for a reader.
+func (p *Pass) NeedsReader() bool { return p.unreadable == "" && (p.NeedsVerdict() || p.wantsReading) }
 
 // Refusal says why a pass that held the clock does not stop the fleet, or is empty.
 func (p *Pass) Refusal() string { return p.refusal }
@@ -187,9 +193,27 @@ func (p *Pass) Captured(own Answer, wantsReading bool) {
 func (p *Pass) Counted(met Answer) {
 	p.numbered, p.count = true, met
 	if met == Unknown && p.holds {
-		p.Refused("it could not be counted in time")
+		p.Refused(notCountedInTime)
 	}
 }
+
+const notCountedInTime = "it could not be counted in time"
+
+// Defer says that earlier passes of its host have yet to be tested. It is copied meanwhile, and takes its number after Undefer.
+func (p *Pass) Defer() {
+	if p.deferred, p.wasDeferred = true, true; p.holds {
+		p.Refused(notCountedInTime)
+	}
+}
+
+// Undefer says that those passes have had their turns.
+func (p *Pass) Undefer() { p.deferred = false }
+
+// IsDeferred reports whether the pass is between Defer and Undefer.
+func (p *Pass) IsDeferred() bool { return p.deferred }
+
+// WasDeferred reports whether it has ever been.
+func (p *Pass) WasDeferred() bool { return p.wasDeferred }
 
 // Read gives a reader's answer. A problem says why the condition has no value or, if it is met, why there is no message.
 func (p *Pass) Read(met bool, problem string) {

@@ -13,8 +13,9 @@ const longestPatience = 128 * time.Second
 
 // A ticket stands for a copy on the disk.
 type ticket struct {
-	index, serial     uint64
+	index             uint64
 	breakpoint, bytes int
+	onlyWaits         bool
 }
 
 // A lane is copies that are read in order. All share one, until a request for them takes too long.
@@ -95,7 +96,7 @@ func (l *lane) answeredIn(took time.Duration) {
 }
 
 func (l *lane) oldest(tx *store.Tx) (batch []entry) {
-	for _, t := range firstBatch(l.tickets, l.most, func(t ticket) int { return t.bytes }) {
+	for _, t := range firstBatch(l.tickets, l.most, func(t ticket) (int, bool) { return t.bytes, t.onlyWaits }) {
 		c, _ := log.Get(tx, t.index) // only this queue removes one
 		batch = append(batch, entry{Copy: c, index: t.index})
 	}

@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/pass"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
@@ -46,7 +45,7 @@ func TestSlowPassesAreReadInOrderAndHoldUpNoOthers(t *testing.T) {
 				listed[hit.Breakpoint] = append(listed[hit.Breakpoint], hit.ID)
 			}
 			q := must.Get(Open(Config{
-				DB: db, Read: readSlowly, Retry: time.Second, Fleet: func() string { return "" }, Listed: func() {}, Dropped: func(*hostapi.HitRecord, *pass.Pass) {}, Backlog: func(losses.Backlog) {},
+				DB: db, Read: readSlowly, Retry: time.Second, Fleet: func() string { return "" }, Ending: func([]string) {}, Left: func([]string) {}, Dropped: func(*hostapi.HitRecord, *pass.Pass) {},
 				List: func(_ context.Context, hits []hostapi.HitRecord, change func(*store.Tx)) error {
 					for _, hit := range hits {
 						list(hit.Hit)

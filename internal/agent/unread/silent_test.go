@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/store"
@@ -29,7 +28,7 @@ func delaysWithSilentReader(t *testing.T, passes int) (delays []time.Duration) {
 		db := must.Get(store.Open(filepath.Join(t.TempDir(), "db"), store.Migration{}))
 		defer db.Close()
 		q := must.Get(Open(Config{
-			DB: db, Retry: time.Second, Backlog: func(losses.Backlog) {},
+			DB: db, Retry: time.Second,
 			Read: func(ctx context.Context, _ []hostapi.Pass) ([]hostapi.Reading, error) {
 				<-ctx.Done()
 				return nil, ctx.Err()

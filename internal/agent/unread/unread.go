@@ -6,14 +6,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
-	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/pass"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
-	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 )
@@ -26,21 +26,22 @@ const (
 	maxBytes = 256 << 20
 )
 
-var (
-	log        = store.Log[Copy]("unread")
-	everStored = store.Table[uint64]("unread-count")
-)
+var log = store.Log[Copy]("unread")
 
 // A Copy has a message, a condition or a trace id that a reader has yet to evaluate.
 type Copy struct {
 	Fleet  string            `json:"fleet"`
 	Record hostapi.HitRecord `json:"record"`
 	Pass   hostapi.Pass      `json:"pass"`
-	// Serial is how many copies had been stored with this one. It is 0 in those of older releases.
-	Serial uint64 `json:"serial,omitempty"`
+	// OnlyWaits says that there is no Pass to read. The record only keeps its order behind others.
+	OnlyWaits bool `json:"only_waits,omitempty"`
+	// Condition is its breakpoint's whole condition. Copies of formats 1 to 4 have only what is left of that in Pass.
+	Condition string `json:"condition,omitempty"`
 }
 
 func (c Copy) bytes() int { return len(c.Record.Stack) + len(c.Pass.Part.Image) }
+
+func (e entry) load() (bytes int, onlyWaits bool) { return e.bytes(), e.OnlyWaits }
 
 // Config is what a Queue needs of the agent.
 type Config struct {
@@ -51,22 +52,14 @@ type Config struct {
 	Fleet func() string
 	// List stores hits, and makes a change in the same write. If it fails, it is tried again.
 	List func(ctx context.Context, hits []hostapi.HitRecord, change func(*store.Tx)) error
-	// Listed follows each List that has succeeded.
-	Listed func()
+	// Ending is given the ids of the stored passes that will not be listed, before they leave the disk.
+	Ending func(ids []string)
+	// Left is given those of all that have left it.
+	Left func(ids []string)
 	// Undecided returns the record under which a pass that can never be judged is listed.
-	Undecided func(record hostapi.HitRecord, p *pass.Pass, copied image.Part) hostapi.HitRecord
-	// Report counts such a pass under its reason, once it is listed.
-	Report func(breakpoint int, p *pass.Pass)
+	Undecided func(record hostapi.HitRecord, p *pass.Pass, copied image.Part, condition string) hostapi.HitRecord
 	// Dropped tells of a stored pass that is no hit.
 	Dropped func(*hostapi.HitRecord, *pass.Pass)
-	// Backlog says what waits on the disk, at first and after each change.
-	Backlog func(losses.Backlog)
-	// Last is what the last agent of this boot said in that way. See wasCounted.
-	Last losses.Backlog
-	// Losses, if it is set, gives back the passes of a disk that was taken for lost.
-	Losses *losses.Table
-	// Left, if it is set, tells of copies that have left the disk, before Backlog does.
-	Left func(queue string, ids []string)
 	// Tested, if it is set, follows each pass that leaves those of Untested.
 	Tested func(breakpoint int)
 	// Retry is the time between attempts at the copies on the disk.
@@ -90,63 +83,52 @@ type entry struct {
 type Queue struct {
 	config  Config
 	changed notify.Signal
-	writer  hitlog.Run // see losses.Backlog
+	tested  notify.Signal // see AwaitTested
 
 	// Only Run uses these.
-	stored  int // bytes
-	backlog losses.Backlog
-	lanes   lanes
-	failing map[uint64]*pass.Pass // by index, those on which a reader has failed
+	stored      int // bytes
+	onlyWaiting int // of the copies on the disk
+	lanes       lanes
+	failing     map[uint64]*pass.Pass // by index, those on which a reader has failed
 
 	listing sync.Mutex // held while copies leave the disk
 	frozen  bool
 
-	mu        sync.Mutex
-	waiting   []entry
-	ids       map[string]bool          // of the copies on the disk
-	untested  map[int]map[string]int64 // times, by breakpoint and id
-	uncounted map[int]int              // copies on the disk that wait for their numbers too, by breakpoint
+	mu           sync.Mutex
+	waiting      []entry
+	ids          map[string]int           // the copies on the disk, with their breakpoints
+	byBreakpoint map[int]int              // how many those are
+	untested     map[int]map[string]int64 // times, by breakpoint and id
+	messages     map[string]int           // see HasMessagesOf
+	uncounted    map[int]int              // copies on the disk that wait for their numbers too, by breakpoint
 }
 
 // Open returns a queue that goes on with the copies in a database.
 func Open(config Config) (*Queue, error) {
-	q := &Queue{config: config, writer: hitlog.NewRun(), failing: map[uint64]*pass.Pass{}, uncounted: map[int]int{}, ids: map[string]bool{}}
-	q.backlog.Waiting, q.untested = map[int]int{}, map[int]map[string]int64{}
-	readBefore := map[uint64]int{} // breakpoints, by index
-	err := config.DB.View(func(tx *store.Tx) {
-		q.backlog.Stored, q.backlog.Writer = everStored.At(tx, "ever"), hitlog.Run(everStored.At(tx, "writer"))
+	q := &Queue{
+		config: config, failing: map[uint64]*pass.Pass{}, ids: map[string]int{}, byBreakpoint: map[int]int{},
+		untested: map[int]map[string]int64{}, messages: map[string]int{}, uncounted: map[int]int{},
+	}
+	return q, config.DB.View(func(tx *store.Tx) {
 		for index, c := range log.After(tx, 0) {
-			if wasCounted(c, config.Last) {
-				readBefore[index] = c.Record.Breakpoint
-				continue
-			}
-			q.noteUntested(&c.Record)
+			q.noteJoined(&c.Record)
 			q.account(c, +1)
-			q.lanes.add(ticket{index, c.Serial, c.Record.Breakpoint, c.bytes()})
+			q.lanes.add(ticket{index, c.Record.Breakpoint, c.bytes(), c.OnlyWaits})
 		}
 	})
-	if err != nil {
-		return nil, err
-	}
-	q.tellBacklog()
-	q.catchUp(readBefore)
-	return q, nil
-}
-
-func (q *Queue) putTotal(tx *store.Tx, stored uint64) {
-	everStored.Put(tx, "ever", stored)
-	everStored.Put(tx, "writer", uint64(q.writer))
 }
 
 // account notes that a copy has reached the disk, or left it.
 func (q *Queue) account(c Copy, sign int) {
-	q.stored += sign * c.bytes()
-	if q.backlog.Waiting[c.Record.Breakpoint] += sign; q.backlog.Waiting[c.Record.Breakpoint] == 0 {
-		delete(q.backlog.Waiting, c.Record.Breakpoint)
+	if q.stored += sign * c.bytes(); c.OnlyWaits {
+		q.onlyWaiting += sign
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.ids[c.Record.ID] = true
+	if q.byBreakpoint[c.Record.Breakpoint] += sign; q.byBreakpoint[c.Record.Breakpoint] == 0 {
+		delete(q.byBreakpoint, c.Record.Breakpoint)
+	}
+	q.ids[c.Record.ID] = c.Record.Breakpoint
 	if sign < 0 {
 		delete(q.ids, c.Record.ID)
 	}
@@ -161,7 +143,22 @@ func (q *Queue) account(c Copy, sign int) {
 func (q *Queue) Has(id string) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.ids[id]
+	_, has := q.ids[id]
+	return has
+}
+
+// Stored returns the ids of the passes on the disk, with their breakpoints.
+func (q *Queue) Stored() map[string]int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return maps.Clone(q.ids)
+}
+
+// Waiting counts them by breakpoint.
+func (q *Queue) Waiting() map[int]int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return maps.Clone(q.byBreakpoint)
 }
 
 // HasUncounted reports whether some stored pass of a breakpoint has a place in a counter, and no verdict.
@@ -173,7 +170,7 @@ func (q *Queue) HasUncounted(breakpoint int) bool {
 
 // Add queues a copy.
 func (q *Queue) Add(c Copy, waiter Waiter) {
-	q.noteUntested(&c.Record)
+	q.noteJoined(&c.Record)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.waiting = append(q.waiting, entry{Copy: c, waiter: waiter})
@@ -198,11 +195,15 @@ func (q *Queue) Run(ctx context.Context) error {
 	return nil
 }
 
-// firstBatch returns as many items as go in one request.
-func firstBatch[Item any](items []Item, most int, bytes func(Item) int) []Item {
-	size := 0
+// firstBatch returns as many items as go in one request, with those among them that only wait.
+func firstBatch[Item any](items []Item, most int, load func(Item) (bytes int, onlyWaits bool)) []Item {
+	size, asked := 0, 0
 	for i, item := range items {
-		if size += bytes(item); i == most || i > 0 && size > hostapi.MaxRequestBytes/8 {
+		bytes, onlyWaits := load(item)
+		if !onlyWaits {
+			asked++
+		}
+		if size += bytes; asked > most || i == onlyWaitingBatch || i > 0 && size > hostapi.MaxRequestBytes/8 {
 			return items[:i]
 		}
 	}
@@ -227,11 +228,22 @@ func (q *Queue) ask(ctx context.Context, entries []entry, patience time.Duration
 	defer cancel()
 	var passes []hostapi.Pass
 	for _, e := range entries {
-		passes = append(passes, e.Pass)
+		if !e.OnlyWaits {
+			passes = append(passes, e.Pass)
+		}
 	}
-	readings, err := q.config.Read(ctx, passes)
+	readings := make([]hostapi.Reading, len(entries))
+	if len(entries) > 0 && len(passes) == 0 {
+		return readings, nil
+	}
+	answers, err := q.config.Read(ctx, passes)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	for i, e := range entries {
+		if !e.OnlyWaits {
+			readings[i], answers = answers[0], answers[1:]
+		}
 	}
 	return readings, nil
 }
@@ -246,18 +258,20 @@ func (q *Queue) readFresh(ctx context.Context, arrived []entry) (left []entry) {
 			fresh = append(fresh, e)
 		}
 	}
+	stuck := newStuck()
 	for len(fresh) > 0 {
-		batch := firstBatch(fresh, readBatch, entry.bytes)
+		batch := firstBatch(fresh, readBatch, entry.load)
 		readings, err := q.ask(ctx, batch, readTimeout)
 		if err != nil {
 			break
 		}
 		for i, e := range batch {
-			if readings[i].Failed && !e.Pass.IsOptional() {
+			if readings[i].Failed && !e.Pass.IsOptional() || stuck.holds(&e.Record) {
+				stuck.add(&e.Record)
 				left = append(left, e)
 			} else {
 				e.waiter.Read(readings[i])
-				q.noteTested(&e.Record)
+				q.noteLeft(&e.Record)
 			}
 		}
 		fresh = fresh[len(batch):]
@@ -273,8 +287,8 @@ func (q *Queue) readUntilDiskAnswers(ctx context.Context, left []entry) []entry 
 	}
 	probing, answered := context.WithCancel(ctx)
 	defer answered()
-	same := q.backlog.Stored // an empty change would not reach the disk
-	q.config.DB.Post(func(tx *store.Tx) { everStored.Put(tx, "ever", same) }, func(error) { answered() })
+	probe := func(tx *store.Tx) { log.Delete(tx, log.Append(tx, Copy{})) } // an empty change would not reach the disk
+	q.config.DB.Post(probe, func(error) { answered() })
 	for len(left) > 0 {
 		if notify.Sleep(probing, q.config.Retry); probing.Err() != nil {
 			break
@@ -327,25 +341,32 @@ func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
 	}
 	var hits []hostapi.HitRecord
 	var ended []entry
-	var ids []string
+	var ids, unlisted []string
 	var reports []func()
+	stuck := newStuck()
 	for i, e := range batch {
 		p := q.resume(&e, readings[i])
 		switch next := p.Next(); {
 		case e.Fleet != q.config.Fleet():
+			unlisted = append(unlisted, e.Record.ID)
 		case next == pass.Drop:
+			unlisted = append(unlisted, e.Record.ID)
 			reports = append(reports, func() { q.config.Dropped(&e.Record, p) })
 		case next == pass.Ask:
 			q.failing[e.index], wait = p, failurePause
+			stuck.add(&e.Record)
 			continue
 		case next == pass.ListUndecided:
-			hits = append(hits, q.config.Undecided(e.Record, p, e.Pass.Part))
-			reports = append(reports, func() { q.config.Report(e.Record.Breakpoint, p) })
+			hits = append(hits, q.config.Undecided(e.Record, p, e.Pass.Part, e.Condition))
+		case stuck.holds(&e.Record):
+			stuck.add(&e.Record)
+			continue
 		default: // the outbox numbers it, if it counts
 			hits = append(hits, e.Record.WithUnread(p.Unread()))
 		}
 		ended, ids = append(ended, e), append(ids, e.Record.ID)
 	}
+	q.config.Ending(unlisted)
 	err = q.config.List(ctx, hits, func(tx *store.Tx) {
 		for _, e := range ended {
 			log.Delete(tx, e.index)
@@ -354,17 +375,13 @@ func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
 	if err != nil {
 		return failurePause
 	}
-	if q.config.Left != nil {
-		q.config.Left(losses.Unread, ids)
-	}
 	for _, e := range ended {
 		q.account(e.Copy, -1)
 		q.lanes.remove(lane, e.index)
 		delete(q.failing, e.index)
-		q.noteTested(&e.Record)
+		q.noteLeft(&e.Record)
 	}
-	q.tellBacklog()
-	q.config.Listed()
+	q.config.Left(ids)
 	for _, report := range reports {
 		report()
 	}
@@ -390,7 +407,11 @@ func (q *Queue) resume(e *entry, reading hostapi.Reading) *pass.Pass {
 	if failing := q.failing[e.index]; failing != nil {
 		*p = *failing
 	}
-	Apply(p, &e.Record, e.Pass, reading)
+	if e.OnlyWaits {
+		p.Read(true, "")
+	} else {
+		Apply(p, &e.Record, e.Pass, reading)
+	}
 	return p
 }
 
@@ -410,30 +431,38 @@ func Apply(p *pass.Pass, record *hostapi.HitRecord, question hostapi.Pass, readi
 	}
 }
 
+var errTooMany = errors.New("too many wait for a reader")
+
 // store moves passes from their rings to the disk.
 func (q *Queue) store(entries []entry) {
+	if q.onlyWaiting >= maxOnlyWaiting {
+		entries = slices.DeleteFunc(entries, func(e entry) bool {
+			if e.OnlyWaits {
+				e.waiter.Stored(errTooMany)
+				q.noteLeft(&e.Record)
+			}
+			return e.OnlyWaits
+		})
+	}
 	if len(entries) == 0 {
 		return
 	}
-	err := errors.New("too many wait for a reader")
+	err := errTooMany
 	if q.stored < maxBytes {
 		err = q.config.DB.Update(func(tx *store.Tx) {
 			for i := range entries {
-				entries[i].Serial = q.backlog.Stored + 1 + uint64(i)
 				entries[i].index = log.Append(tx, entries[i].Copy)
 			}
-			q.putTotal(tx, q.backlog.Stored+uint64(len(entries)))
 		})
 	}
 	for _, e := range entries {
 		if err == nil {
-			q.backlog.Stored, q.backlog.Writer = q.backlog.Stored+1, q.writer
 			q.account(e.Copy, +1)
-			q.lanes.add(ticket{e.index, e.Serial, e.Record.Breakpoint, e.bytes()})
+			q.lanes.add(ticket{e.index, e.Record.Breakpoint, e.bytes(), e.OnlyWaits})
 		}
 		if e.waiter.Stored(err); err != nil {
-			q.noteTested(&e.Record)
+			q.noteLeft(&e.Record)
 		}
 	}
-	q.tellBacklog()
+	q.tested.Broadcast()
 }

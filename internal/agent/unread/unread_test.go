@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/pass"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
@@ -68,12 +67,12 @@ func (w waiter) Stored(error)         { w.note("stored " + w.test) }
 // agent runs a queue for a minute.
 func (h *host) agent(tests ...string) {
 	q := must.Get(Open(Config{
-		Listed: func() {}, Dropped: func(*hostapi.HitRecord, *pass.Pass) {}, Backlog: func(losses.Backlog) {},
+		Ending: func([]string) {}, Left: func([]string) {}, Dropped: func(*hostapi.HitRecord, *pass.Pass) {},
 		DB: h.db, Read: h.read, Retry: time.Second, Fleet: func() string { return "" },
-		Undecided: func(record hostapi.HitRecord, p *pass.Pass, _ image.Part) hostapi.HitRecord {
+		Undecided: func(record hostapi.HitRecord, p *pass.Pass, _ image.Part, _ string) hostapi.HitRecord {
+			h.note("undecided for " + p.Problem())
 			return record.AsUndecided(p.Problem())
 		},
-		Report: func(_ int, p *pass.Pass) { h.note("reported " + p.Problem()) },
 		List: func(_ context.Context, hits []hostapi.HitRecord, change func(*store.Tx)) error {
 			for _, hit := range hits {
 				h.note(strings.TrimSpace("listed "+string(hit.Kind)) + " " + hit.ID)
@@ -110,7 +109,7 @@ func TestCopiesOutliveTheAgentAndKeepTheirOrder(t *testing.T) {
 }
 
 func TestAReadersFailureIsNoAnswer(t *testing.T) {
-	onHost(t, "read a, stored flaky, stored broken, listed flaky, listed undecided broken, reported no binary", func(h *host) {
+	onHost(t, "read a, stored flaky, stored broken, listed flaky, undecided for no binary, listed undecided broken", func(h *host) {
 		h.failures = 3
 		h.agent("flaky", "broken", "a")
 	})

@@ -2,11 +2,10 @@ package unread
 
 import (
 	"cmp"
-	"maps"
-	"slices"
+	"context"
+	"time"
 
-	"lull.example/lull/internal/agent/losses"
-	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -27,9 +26,6 @@ func (q *Queue) noteUntested(record *hostapi.HitRecord) {
 	q.untested[record.Breakpoint][record.ID] = record.Time.UnixNano()
 }
 
-// Expect counts a pass among the untested ones already. Add must follow.
-func (q *Queue) Expect(record *hostapi.HitRecord) { q.noteUntested(record) }
-
 func (q *Queue) noteTested(record *hostapi.HitRecord) {
 	if !isUntested(record) {
 		return
@@ -39,6 +35,7 @@ func (q *Queue) noteTested(record *hostapi.HitRecord) {
 		delete(q.untested, record.Breakpoint)
 	}
 	q.mu.Unlock()
+	q.tested.Broadcast()
 	if q.config.Tested != nil {
 		q.config.Tested(record.Breakpoint)
 	}
@@ -51,59 +48,32 @@ func (q *Queue) HasUntested(breakpoint int) bool {
 	return len(q.untested[breakpoint]) > 0
 }
 
+// AwaitTested waits until a breakpoint has no untested passes, unless some are on the disk and so may wait for long.
+func (q *Queue) AwaitTested(ctx context.Context, breakpoint int) {
+	_ = q.tested.Until(ctx, func() bool {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		for id := range q.untested[breakpoint] {
+			if _, isStored := q.ids[id]; isStored {
+				return true
+			}
+		}
+		return len(q.untested[breakpoint]) == 0
+	})
+}
+
+// HasUntestedBefore reports whether one is from well before some fleet time.
+func (q *Queue) HasUntestedBefore(breakpoint int, limit time.Time) bool {
+	since := q.Untested(breakpoint).Since
+	return since != 0 && since < limit.Add(-hitcount.Skew).UnixNano()
+}
+
 // Untested describes a breakpoint's untested passes, in memory and on the disk.
-func (q *Queue) Untested(breakpoint int) (passes hostapi.Unoffered) {
+func (q *Queue) Untested(breakpoint int) (passes hitcount.Watermark) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, time := range q.untested[breakpoint] {
 		passes.Since, passes.Untested = min(cmp.Or(passes.Since, time), time), passes.Untested+1
 	}
 	return passes
-}
-
-func (q *Queue) tellBacklog() {
-	q.backlog.Oldest = map[int]uint64{}
-	for _, l := range q.lanes {
-		for _, t := range l.tickets {
-			if len(q.backlog.Oldest) == len(q.backlog.Waiting) {
-				break
-			}
-			if _, found := q.backlog.Oldest[t.breakpoint]; !found {
-				q.backlog.Oldest[t.breakpoint] = t.serial
-			}
-		}
-	}
-	q.config.Backlog(q.backlog)
-}
-
-// wasCounted reports whether an untested copy is on an old disk, and an earlier agent has had it read.
-// A second reading would count it again. Any other copy can be read twice, since its hit has one id.
-func wasCounted(c Copy, last losses.Backlog) bool {
-	oldest, someWait := last.Oldest[c.Record.Breakpoint]
-	return isUntested(&c.Record) && c.Serial != 0 && c.Serial <= last.Stored && (!someWait || c.Serial < oldest)
-}
-
-// catchUp removes such copies from an old disk, and keeps that from giving out serials again.
-func (q *Queue) catchUp(readBefore map[uint64]int) {
-	found := q.backlog
-	stored, hasReturned := max(found.Stored, q.config.Last.Stored), false
-	if q.config.Losses != nil {
-		stored, hasReturned = q.config.Losses.ResumeAt(found, stored)
-	}
-	if stored == found.Stored && !hasReturned && len(readBefore) == 0 {
-		return
-	}
-	err := q.config.DB.Update(func(tx *store.Tx) {
-		for index := range readBefore {
-			log.Delete(tx, index)
-		}
-		q.putTotal(tx, stored)
-	})
-	if err != nil { // the next agent tries
-		return
-	}
-	q.backlog.Stored, q.backlog.Writer = stored, q.writer
-	if q.tellBacklog(); hasReturned {
-		q.config.Losses.TakeBack(found, slices.Compact(slices.Sorted(maps.Values(readBefore))))
-	}
 }

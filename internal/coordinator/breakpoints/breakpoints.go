@@ -164,7 +164,7 @@ func (c *Service) describe(id int, intent hostapi.Intent) (api.Breakpoint, error
 		ID: id, BreakpointSpec: intent.BreakpointSpec, Owner: intent.Owner, Expires: intent.Expires,
 		File: intent.File, Line: intent.Line, Function: intent.Function,
 		Armed: arming.Armed, Unarmed: arming.Unarmed, Pending: !intent.Disabled && arming.Armed == 0 && len(arming.Unarmed) == 0,
-		Hits: counts.Hits, Skipped: counts.Skipped + counts.Left + counts.Dropped, Undecided: counts.Undecided, Faults: counts.GivenUp(),
+		Hits: counts.Hits, Skipped: counts.AllSkipped(), Undecided: counts.Undecided, Faults: counts.Faults(intent.Condition),
 	}
 	c.Skips.addTo(&breakpoint)
 	if known := c.Hosts.KnownGroups(); intent.Group != api.AnyGroup && !slices.Contains(known, intent.Group) {

@@ -113,6 +113,11 @@ func (c *Service) PastCount(ctx context.Context, request hostapi.CountRequest) (
 	return c.Counts.Past(link.Name, request)
 }
 
+// AwaitCertain answers hostapi.AwaitCertain.
+func (c *Service) AwaitCertain(ctx context.Context, request hostapi.CertainRequest) (hostapi.Certainty, error) {
+	return c.Counts.AwaitCertain(ctx, request)
+}
+
 // AwaitRecall answers hostapi.AwaitRecall.
 func (c *Service) AwaitRecall(ctx context.Context, request hostapi.CountRequest) (api.None, error) {
 	return api.None{}, c.Counts.AwaitRecall(ctx, request)

@@ -55,6 +55,7 @@ func (s *Skips) Merge(other SkipsByBoot) {
 			if s.all[id] == nil {
 				s.all[id] = map[uint64]hosts.Skips{}
 			}
+			skips.Lost = max(skips.Lost, known.Lost)
 			s.all[id][epoch] = skips
 		}
 	}
@@ -76,7 +77,7 @@ func (s *Skips) addTo(breakpoint *api.Breakpoint) {
 		all[epoch] = skips
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(all)) { // the order decides which reasons are left out
-		breakpoint.Skipped, breakpoint.Faults = breakpoint.Skipped+all[epoch].Lost, api.AddFaults(breakpoint.Faults, all[epoch].Faults...)
+		breakpoint.Skipped, breakpoint.Faults = breakpoint.Skipped+s.all[breakpoint.ID][epoch].Lost, api.AddFaults(breakpoint.Faults, all[epoch].Faults...)
 	}
 	slices.SortFunc(breakpoint.Faults, func(a, b api.Fault) int { return cmp.Compare(a.Reason, b.Reason) })
 }

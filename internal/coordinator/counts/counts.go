@@ -57,6 +57,8 @@ type Counts struct {
 	fleet Fleet
 	byID  sync.Map // of *count
 
+	inherited []string // the hosts at the start
+
 	followed   []string                   // the hosts at the last FollowRoster
 	memories   map[string]hitcount.Memory // and theirs
 	hasUnsaved atomic.Bool                // some count has been, since then
@@ -72,8 +74,14 @@ type count struct {
 	saved    savedBook
 	unsaved  map[string]promise // not nil while the disk lacks the last write
 	unstored unstoredHits
-	turns    turns
-	earlier  earlier
+
+	marks   hitcount.Watermarks
+	wanted  map[uint64]uint64 // by epoch: the last pass that has been reported
+	latest  int64             // the fleet time of the newest pass or report
+	awaited []string          // the hosts whose watermarks some call waits for
+	outage  *outage           // nil unless the count comes from another coordinator
+	// waitedForShare says that the last write left passes waiting for a share.
+	waitedForShare bool
 
 	mu      sync.Mutex // nothing is taken under it
 	test    hitcount.Test
@@ -112,7 +120,8 @@ type call struct {
 	host    string
 	arrived time.Time // in fleet time
 	noted   bool
-	polled  bool            // the other hosts have been asked since it came
+	isLate  bool            // see hitcount.Query
+	first   int64           // no pass that it reports is from before this fleet time
 	missed  []string        // the ids of its passes that were numbered, and are no hits
 	met     []hitcount.Span // one for each of the others
 	reply   hostapi.CountReply
@@ -122,11 +131,11 @@ type call struct {
 
 // New takes up the counts in a database.
 func New(db *store.DB, hits *hits.Store, fleet Fleet) *Counts {
-	return &Counts{db: db, hits: hits, fleet: fleet}
+	return &Counts{db: db, hits: hits, fleet: fleet, inherited: slices.Clone(fleet.Hosts())}
 }
 
 func newCount(breakpoint int) *count {
-	return &count{breakpoint: breakpoint, calls: map[uint64]*call{}, serials: map[reporter]int64{}}
+	return &count{breakpoint: breakpoint, calls: map[uint64]*call{}, serials: map[reporter]int64{}, wanted: map[uint64]uint64{}}
 }
 
 func (n *count) locked(do func()) {
@@ -147,15 +156,10 @@ func (c *Counts) get(breakpoint int) (*count, error) {
 		return n.(*count), nil
 	}
 	n := newCount(breakpoint)
-	if n.turns.afterOutage = true; c.fleet.Unheard != nil {
-		n.turns.away = func() []string {
-			intent, _ := c.fleet.Intent(breakpoint)
-			return c.fleet.Unheard(holdsThreads(intent))
-		}
-	}
 	if err := c.db.View(n.load); err != nil {
 		return nil, err
 	}
+	n.outage = &outage{unreported: setOf(c.inherited), total: n.book.Total}
 	n.show()
 	first, _ := c.byID.LoadOrStore(breakpoint, n)
 	return first.(*count), nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,7 @@ type fleet struct {
 	hosts    []string
 	memories map[string]hitcount.Memory
 	sharers  int
+	now      atomic.Int64 // the latest second at which a report has arrived
 }
 
 func newFleet(t *testing.T, condition string, times int) *fleet {
@@ -145,8 +147,11 @@ func TestBacklogsAreNumberedByTime(t *testing.T) {
 				for place := done + 1; place <= done+batch; place++ {
 					offered = append(offered, passAt(10+2*int(place)-1+i, place))
 				}
-				for f.report(host, hitcount.Report{Epoch: uint64(1 + i), Decided: done, Limit: done, Wanted: passes}, offered...).Stalled {
+				var next int64
+				if done+batch < passes {
+					next = offered[batch-1].Record.Time.Unix() + 2
 				}
+				f.tell(host, 0, next, hitcount.Report{Epoch: uint64(1 + i), Decided: done, Limit: done, Wanted: passes}, offered...)
 			}
 		})
 	}

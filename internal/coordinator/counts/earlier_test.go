@@ -17,7 +17,8 @@ func (f *fleet) tell(host string, arrival, unoffered int64, r hitcount.Report, p
 	request := f.spec
 	time.Sleep(time.Nanosecond) // for a new serial
 	request.Serial, request.Report, request.Passes, request.KnowsStall = time.Now().UnixNano(), r, passes, true
-	request.Unoffered.Since = unoffered * int64(time.Second)
+	f.now.Store(max(f.now.Load(), arrival))
+	request.Watermark = hitcount.Watermark{Through: f.now.Load() * int64(time.Second), Since: unoffered * int64(time.Second)}
 	must.Get(f.Report(f.t.Context(), host, request, time.Unix(arrival, 0)))
 }
 
@@ -29,7 +30,7 @@ func TestALaterPassWaitsForOneThatIsSlowToBeOffered(t *testing.T) {
 			go f.tell("b", 2, 0, hitcount.Report{Epoch: 20, Wanted: 1}, passAt(2, 1))
 			time.Sleep(delay)
 			f.tell("a", 1, 0, hitcount.Report{Epoch: 10, Wanted: 1}, passAt(1, 1))
-			if synctest.Wait(); delay < earlierTime {
+			if synctest.Wait(); delay < hitcount.EarlierTime {
 				f.expect("1")
 			} else if f.expect("2"); !strings.Contains(f.listed()[0].Note, "held up on host a") {
 				t.Errorf("a hit that went ahead does not say so: %+v", f.listed())
@@ -46,7 +47,7 @@ func TestALatePassWaitsForHostsThatWereCutOffWithIt(t *testing.T) {
 				if time.Sleep(4 * time.Second); !answers {
 					<-ctx.Done()
 				}
-				return hostapi.Waiting{Epoch: 10, Serial: 1, Unoffered: hostapi.Unoffered{Since: int64(time.Second)}}, ctx.Err()
+				return hostapi.Waiting{Epoch: 10, Serial: 1, Watermark: hitcount.Watermark{Since: int64(time.Second)}}, ctx.Err()
 			}
 			go f.tell("b", 9, 0, hitcount.Report{Epoch: 20, Wanted: 2}, passAt(2, 1), passAt(4, 2))
 			if time.Sleep(8 * time.Second); !answers {

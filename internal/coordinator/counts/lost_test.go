@@ -17,10 +17,10 @@ func TestANewCountDoesNotWaitForAHostThatWasLostEarlier(t *testing.T) {
 		arrival       int64
 		steady        []string
 	}{
-		"just gone":         {absence: time.Second, arrival: 2, steady: []string{"b"}, want: askTime},
-		"lost":              {absence: askTime, arrival: 2},
-		"a late pass":       {absence: askTime, arrival: 3, steady: []string{"b"}},
-		"both were cut off": {absence: askTime, arrival: 3, want: askTime},
+		"just gone":         {absence: time.Second, arrival: 2, steady: []string{"b"}, want: hitcount.AskTime},
+		"lost":              {absence: hitcount.AskTime, arrival: 2},
+		"a late pass":       {absence: hitcount.AskTime, arrival: 3, steady: []string{"b"}},
+		"both were cut off": {absence: hitcount.AskTime, arrival: 3, want: hitcount.AskTime},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFleet(t, "", 1)

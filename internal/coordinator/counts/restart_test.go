@@ -31,7 +31,7 @@ func TestAPassWaitsForAHostWhoseAgentIsAway(t *testing.T) {
 			f.logOnAllHosts()
 			f.fleet.AskWaiting = func(context.Context, string, int) (hostapi.Waiting, error) {
 				time.Sleep(time.Second)
-				return hostapi.Waiting{Epoch: 10, Serial: 1, Unoffered: hostapi.Unoffered{Since: int64(time.Second), Untested: 1}}, nil
+				return hostapi.Waiting{Epoch: 10, Serial: 1, Watermark: hitcount.Watermark{Since: int64(time.Second), Untested: 1}}, nil
 			}
 			go f.tell("b", 2, 0, hitcount.Report{Epoch: 20, Wanted: 1}, passAt(2, 1))
 			time.Sleep(2 * time.Second)
@@ -114,7 +114,7 @@ func TestAfterALoneRestartPassesWaitUntilEveryHostHasCalled(t *testing.T) {
 			t.Errorf("while a host is away, the count is %+v", status)
 		}
 		hasCalled.Store(true)
-		time.Sleep(rejoinTime - time.Second)
+		time.Sleep(hitcount.RejoinTime - time.Second)
 		f.tell("a", 1, 0, hitcount.Report{Epoch: 10, Wanted: 1}, passAt(1, 1))
 		synctest.Wait()
 		f.expect("1")

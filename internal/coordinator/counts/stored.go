@@ -18,6 +18,7 @@ var (
 	openEntries   = store.Logs[hitcount.Entry]("open-counters")
 	closedEntries = store.Logs[hitcount.Entry]("closed-counter-entries")
 	promises      = store.Table[promise]("promised-hits") // by breakpoint and id
+	keyedMisses   = store.Table[bool]("keyed-misses")     // the same; see hitlog.Place
 )
 
 // A promise is a hit that was numbered while its thread waited, until its record is listed.

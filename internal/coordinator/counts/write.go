@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -25,12 +24,16 @@ type write struct {
 	memories map[string]hitcount.Memory
 	sharers  int
 	mayPass  []string        // hosts; only set if some call has new passes
-	lost     map[string]bool // hosts that have already been absent for as long as a poll would wait
+	lost     map[string]bool // hosts that have already been absent for as long as a question would wait
 	steady   []string        // hosts that have been heard for that long
+	unheard  []string        // see Fleet.Unheard
+	isAlone  bool
 	// mayLetGo says that a hit can give back its place under --times.
 	mayLetGo bool
 	keeps    bool // its hits are snapshots
 	holds    bool // its threads wait for their verdicts
+	// holdsBriefly says that they do so while the fleet runs. HasHeld says that some offered pass has such a thread.
+	holdsBriefly, hasHeld bool
 	// These are the intent's.
 	revision  int64
 	uncounted uint64
@@ -44,8 +47,7 @@ type write struct {
 	hasNumbered bool
 	// blockedBy says what some passes still wait for.
 	blockedBy block
-	awaited   []string // the hosts that have earlier passes
-	toAsk     []string // the hosts that may have
+	standing  hitcount.Standing // of the pass that waits for watermarks
 }
 
 type block uint8
@@ -53,8 +55,7 @@ type block uint8
 const (
 	nothing block = iota
 	aShare
-	aTurn
-	anEarlierPass
+	aWatermark
 )
 
 func (c *Counts) write(n *count, isNeeded func() bool) error {
@@ -78,6 +79,10 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 	intent, stands := c.fleet.Intent(n.breakpoint)
 	w.mayLetGo, w.keeps = intent.Stops() || intent.Keeps(), intent.Keeps()
 	w.holds, w.revision, w.uncounted = holdsThreads(intent), intent.Revision, intent.Uncounted
+	w.holdsBriefly = w.holds && (intent.Keeps() || !intent.Stops())
+	if w.isAlone = c.fleet.IsAlone(); n.outage != nil && !n.outage.allHaveCalled && c.fleet.Unheard != nil {
+		w.unheard = c.fleet.Unheard(w.holds)
+	}
 	w.mayLetGo = w.mayLetGo && !intent.Idle // or else its revision changes when that happens
 	if intent.Counts() {
 		test = intent.HitTest() // a host may still have an earlier one
@@ -85,9 +90,10 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 	if stands && slices.ContainsFunc(w.calls, func(c *call) bool { return c.WantsShare }) {
 		w.sharers = max(1, c.fleet.Sharers(n.breakpoint))
 	}
-	if stands && slices.ContainsFunc(w.calls, func(c *call) bool { return c.Report.Wanted > c.Report.Limit }) {
-		w.mayPass, w.lost = c.fleet.MayPass(n.breakpoint), setOf(c.fleet.AbsentFor(askTime))
-		w.steady = c.fleet.PresentFor(askTime)
+	if slices.ContainsFunc(w.calls, func(c *call) bool { return c.Report.Wanted > c.Report.Limit }) {
+		if w.lost, w.steady = setOf(c.fleet.AbsentFor(hitcount.AskTime)), c.fleet.PresentFor(hitcount.AskTime); stands {
+			w.mayPass = c.fleet.MayPass(n.breakpoint)
+		}
 		for _, heard := range w.calls {
 			delete(w.lost, heard.host)
 		}
@@ -107,12 +113,11 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 		hasRun = true
 		return w.hits
 	})
-	if len(w.toAsk) > 0 {
-		go c.ask(n, w.toAsk)
-	}
+	c.askAll(n)
 	switch {
 	case err == nil:
 		n.noteSaved()
+		n.outage.noteSaved(w.roster)
 	case hasRun && c.fleet.IsAlone():
 		w.goOnUnsaved()
 		c.hasUnsaved.Store(true)
@@ -120,6 +125,9 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 		n.book = nil
 		n.locked(func() {
 			for _, failed := range w.calls { // their hosts ask again
+				if len(failed.Passes) > 0 || len(failed.met)+len(failed.missed) > 0 {
+					n.marks.Withdraw(failed.host, failed.first)
+				}
 				failed.reply = hostapi.CountReply{Stalled: true}
 				n.endCall(failed, nil)
 			}
@@ -167,7 +175,7 @@ func (w *write) close(epoch uint64) {
 		hitlog.CloseCounter(w.tx, w.breakpoint, epoch, w.book.Total)
 	}
 	w.book.Close(epoch)
-	delete(w.earlier.byEpoch, epoch)
+	w.marks.Forget(epoch)
 }
 
 // keepPromises lists the hits that closed counters were promised, since their records may never come.
@@ -188,42 +196,58 @@ func holdsThreads(intent hostapi.Intent) bool {
 }
 
 func (w *write) run() {
-	before := w.book.Total
 	for _, epoch := range w.leavers(w.roster, w.memories) {
 		w.close(epoch)
 	}
 	present := setOf(w.roster)
 	w.calls = slices.DeleteFunc(w.calls, func(c *call) bool { return !present[c.host] }) // its session is about to end
+	w.followHosts()
+	w.followOutage()
 	for _, c := range w.calls {
 		if w.entry(c.Report.Epoch); !c.noted {
 			w.note(c)
 		}
+		w.marks.Withdraw(c.host, 0)
+		w.hasHeld = w.hasHeld || slices.ContainsFunc(c.Passes, func(p hostapi.WaitingPass) bool { return p.Held })
 	}
 	w.book.Uncount(w.uncounted)
+	w.followHosts() // since the reports change their shares
 	w.keepPromises()
 	var blocked time.Time
 	w.locked(func() { blocked = w.shown.blocked })
-	if w.turns.forShare && time.Since(blocked) > lookPeriod {
-		w.turns.afterWait(w.calls)
+	for _, c := range w.calls {
+		if w.waitedForShare && time.Since(blocked) > lookPeriod && len(c.Passes) > 0 { // its host has had more passes since it reported
+			w.wanted[c.Report.Epoch] = hitcount.UnknownPasses
+		}
 	}
-	w.turns.advance(w.book, present)
-	w.poll()
 	w.skip()
 	w.numberInTurn()
 	w.skip()
-	if w.book.Total > before {
-		w.noteOvertaken()
-	}
-	w.turns.forShare = w.blockedBy == aShare
+	w.waitedForShare, w.awaited = w.blockedBy == aShare, w.standing.Awaited
 	isStalled := !w.hasNumbered && !blocked.IsZero() && time.Since(blocked) >= stallTime
 	for _, c := range w.calls {
-		if w.next(c) == nil && w.earlier.isAsking && w.needsPoll(c) {
-			continue // its passes may need no records once the hosts have answered
-		}
-		if w.next(c) == nil || isStalled && !c.KnowsStall {
+		switch next := w.next(c); {
+		case next != nil:
+			if w.marks.Withdraw(c.host, next.Record.Time.UnixNano()); isStalled && !c.KnowsStall {
+				w.answer(c)
+			}
+		case !w.awaitsAnswers(c):
 			w.answer(c)
 		}
 	}
+}
+
+// awaitsAnswers reports whether a call has passes that may need no records once the other hosts have answered.
+func (w *write) awaitsAnswers(c *call) bool {
+	if e := w.book.Hosts[c.Report.Epoch]; e.Closed || c.Report.Wanted <= e.Through || len(c.met)+len(c.missed) > 0 {
+		return false
+	}
+	_, s := w.waitingBesides(c)
+	if !s.LacksWord || !w.marks.IsAsking(s.Awaited) {
+		return false
+	}
+	w.awaited = slices.Concat(w.awaited, s.Awaited)
+	return true
 }
 
 // note takes in a call's report, and rules on the passes that need no number.
@@ -246,17 +270,20 @@ func (w *write) note(c *call) {
 			return w.unsaved[id].Epoch == epoch && p.Place <= c.Report.Limit
 		})
 	}
-	w.turns.note(c.host, c.Report, w.roster)
+	if w.outage != nil {
+		delete(w.outage.unreported, c.host)
+	}
+	hitlog.ReopenHost(w.tx, w.breakpoint, c.host)
 	w.recallUnstored(c)
-	w.noteEarlier(c)
+	w.noteWatermark(c)
 	c.noted, c.reply.Rulings = true, map[string]hostapi.CountRuling{}
 	c.Passes = slices.DeleteFunc(c.Passes, func(p hostapi.WaitingPass) bool {
 		number, isHit := w.numberOf(p.Record.ID)
 		switch {
 		case isHit: // the last answer was lost
-			c.reply.Rulings[p.Record.ID] = hostapi.CountRuling{Met: true, Number: number}
+			c.reply.Rulings[p.Record.ID] = hostapi.CountRuling{Met: true, Number: number, Doubt: w.promised[p.Record.ID].Record.Doubt}
 		case p.Met && w.book.Admit():
-			w.list(c, p, uint64(p.Record.Pass))
+			w.list(c, p, uint64(p.Record.Pass), "")
 		case p.Met:
 			c.reply.Rulings[p.Record.ID] = hostapi.CountRuling{}
 		}
@@ -285,10 +312,10 @@ func (w *write) numberOf(id string) (number uint64, isHit bool) {
 	return hitlog.NumberOf(w.tx, id)
 }
 
-func (w *write) list(c *call, p hostapi.WaitingPass, number uint64) {
+func (w *write) list(c *call, p hostapi.WaitingPass, number uint64, doubt string) {
 	record, place := p.Record, p.Record.Waits.Pass
-	record.Judgement = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(number)}
-	c.reply.Rulings[record.ID] = hostapi.CountRuling{Met: true, Number: number}
+	record.Judgement, record.Doubt = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(number)}, cmp.Or(doubt, record.Doubt)
+	c.reply.Rulings[record.ID] = hostapi.CountRuling{Met: true, Number: number, Doubt: record.Doubt}
 	promised := promise{c.host, c.Report.Epoch, place, record, time.Now()}
 	if p.Held {
 		w.promised[record.ID] = promised
@@ -311,88 +338,87 @@ func (w *write) next(c *call) *hostapi.WaitingPass {
 	return &c.Passes[0]
 }
 
+// skip counts passes without their records, as far as their order cannot matter.
 func (w *write) skip() {
 	for _, c := range w.calls {
-		if epoch := c.Report.Epoch; c.Report.Wanted > w.book.Hosts[epoch].Through {
-			w.book.Skip(epoch, c.Report.Wanted, w.waitingBesides(epoch))
+		e := w.book.Hosts[c.Report.Epoch]
+		if before := e.Through; c.Report.Wanted > before {
+			others, s := w.waitingBesides(c)
+			if w.book.Skip(c.Report.Epoch, c.Report.Wanted, others); e.Through > before {
+				w.marks.Overtake(slices.Concat(s.Missing(), s.Awaited), c.latestPass(e.Through))
+			}
 		}
 	}
 }
 
-// waitingBesides counts the passes that may wait on other hosts than a counter's.
-func (w *write) waitingBesides(epoch uint64) uint64 {
-	if w.earlier.isAsking {
-		return unknown
+// latestPass bounds the time of the pass at some place.
+func (c *call) latestPass(place uint64) int64 {
+	if i := slices.IndexFunc(c.Passes, func(p hostapi.WaitingPass) bool { return p.Record.Waits.Pass >= place }); i >= 0 {
+		return c.Passes[i].Record.Time.UnixNano()
 	}
-	return w.turns.waitingBesides(w.book, epoch) + w.earlier.untestedBesides(epoch)
+	return c.arrived.UnixNano()
 }
 
 func byFirstPass(a, b *call) int { return a.Passes[0].Record.Time.Compare(b.Passes[0].Record.Time) }
 
 // numberInTurn numbers the offered passes by their times, until they run out or must wait.
 func (w *write) numberInTurn() {
-	offering := slices.DeleteFunc(slices.Clone(w.calls), func(c *call) bool { return w.next(c) == nil })
-	if len(offering) == 0 {
-		return
+	offering, hosts := slices.DeleteFunc(slices.Clone(w.calls), func(c *call) bool { return w.next(c) == nil }), map[string]bool{}
+	for _, c := range offering {
+		hosts[c.host] = true
 	}
-	w.earlier.advance(setOf(w.roster), slices.MinFunc(offering, byFirstPass).Passes[0].Record.Time)
-	if len(w.awaitedTurns()) > 0 {
-		w.blockedBy = aTurn
-	}
-	silent := w.silentHosts()
-	for len(offering) > 0 && w.blockedBy == nothing {
+	for len(offering) > 0 {
 		c := slices.MinFunc(offering, byFirstPass)
-		p, epoch := c.Passes[0], c.Report.Epoch
-		awaited, overdue := w.withEarlier(p.Record.Time, offering)
-		if len(awaited) > 0 || w.earlier.isAsking {
-			w.blockedBy, w.awaited = anEarlierPass, awaited
+		s := w.check(w.query(c, c.Passes[0].Record.Time, c.Passes[0].Held, hosts))
+		if len(s.Awaited) > 0 {
+			w.blockedBy, w.standing = aWatermark, s
 			return
 		}
-		if len(overdue) > 0 {
-			p.Record.Note = strings.TrimSuffix("counted ahead of earlier passes that are held up on host "+hosts.NameSome(overdue)+"; "+p.Record.Note, "; ")
-		}
-		if len(silent) > 0 && w.book.OrderMatters() {
-			p.Record.Note = strings.TrimSuffix("counted ahead of any earlier passes on host "+hosts.NameSome(silent)+", which did not answer; "+p.Record.Note, "; ")
-		}
-		if p.Record.Time.Before(w.earlier.overtaken[c.host]) && w.book.OrderMatters() {
-			p.Record.Note = strings.TrimSuffix("counted after passes that may be later, since host "+c.host+" did not answer; "+p.Record.Note, "; ")
-		}
-		if number, isHit := w.numberOf(p.Record.ID); isHit { // a copy of its disk may have offered it since this call came
-			c.reply.Rulings[p.Record.ID] = hostapi.CountRuling{Met: true, Number: number}
-		}
-		if c.reply.Rulings[p.Record.ID].Met { // it has come twice, under two places
-			w.book.Void(epoch, p.Record.Waits.Pass)
-		} else if hit, ok := w.book.Number(hitcount.Pass{Epoch: epoch, Place: p.Record.Waits.Pass, Time: p.Record.Time.UnixNano(), Held: p.Held}); !ok {
+		if !w.number(c, c.Passes[0], s) {
 			w.blockedBy = aShare
 			return
-		} else if hit != 0 {
-			w.list(c, p, hit)
-			c.met = append(c.met, hitcount.Span{First: p.Record.Waits.Pass, Last: p.Record.Waits.Pass, Number: hit})
-		} else {
-			c.missed = append(c.missed, p.Record.ID)
 		}
-		w.hasNumbered, w.turns.ends = true, time.Now().Add(turnTime)
-		if w.next(c) == nil {
+		if w.hasNumbered = true; w.next(c) == nil {
 			offering = slices.DeleteFunc(offering, func(other *call) bool { return other == c })
-			if len(offering) > 0 && w.turns.awaits(w.book, epoch) {
-				w.blockedBy = aTurn
-			}
+			delete(hosts, c.host)
 		}
 	}
 }
 
-// awaitedTurns names the hosts that may have passes to offer from before those that are offered.
-func (w *write) awaitedTurns() []string {
-	names, offering := slices.Collect(maps.Keys(w.turns.unheard)), map[uint64]bool{}
-	for _, c := range w.calls {
-		offering[c.Report.Epoch] = len(c.Passes) > 0
+// number gives a pass its verdict. It reports false if shares must come back first.
+func (w *write) number(c *call, p hostapi.WaitingPass, s hitcount.Standing) bool {
+	id, epoch, place, at := p.Record.ID, c.Report.Epoch, p.Record.Waits.Pass, p.Record.Time.UnixNano()
+	if number, isHit := w.numberOf(id); isHit { // a copy of its disk may have offered it since this call came
+		c.reply.Rulings[id] = hostapi.CountRuling{Met: true, Number: number, Doubt: w.promised[id].Record.Doubt}
+		w.book.Void(epoch, place)
+		return true
 	}
-	for epoch := range w.turns.backlog {
-		if e := w.book.Hosts[epoch]; e != nil && !offering[epoch] && w.turns.awaits(w.book, epoch) {
-			names = append(names, e.Host)
+	if p.Record.Waits.IsKeyed && keyedMisses.At(w.tx, w.promiseKey(id)) {
+		c.reply.Rulings[id] = hostapi.CountRuling{}
+		w.book.Void(epoch, place)
+		return true
+	}
+	var overtakenHost string
+	if w.book.OrderMatters() && w.marks.WasOvertaken(c.host, at) {
+		overtakenHost = c.host
+	}
+	hit, ok := w.book.Number(hitcount.Pass{Epoch: epoch, Place: place, Time: at, Held: p.Held})
+	switch {
+	case !ok:
+		return false
+	case hit != 0:
+		w.list(c, p, hit, doubtOf(s, overtakenHost))
+		c.met = append(c.met, hitcount.Span{First: place, Last: place, Number: hit})
+		if p.Held && overtakenHost == "" && len(s.Missing()) > 0 {
+			w.marks.Doubt(id, at, s.Missing(), time.Now())
+		}
+	default:
+		if c.missed = append(c.missed, id); p.Record.Waits.IsKeyed {
+			keyedMisses.Put(w.tx, w.promiseKey(id), true)
 		}
 	}
-	return names
+	w.marks.Overtake(s.Missing(), at)
+	return true
 }
 
 func (w *write) answer(c *call) {
@@ -400,7 +426,8 @@ func (w *write) answer(c *call) {
 	e := w.book.Hosts[epoch]
 	c.reply.Spans, c.reply.Stalled = slices.Clone(e.Unheard), w.next(c) != nil
 	if c.WantsShare && c.Revision == w.revision && w.sharers > 0 && e.Through >= c.Report.Wanted && (!w.book.IsFull() || !w.mayLetGo) {
-		if share, given := w.book.Share(epoch, w.sharers, w.waitingBesides(epoch)); given {
+		others, _ := w.waitingBesides(c)
+		if share, given := w.book.Share(epoch, w.sharers, others); given {
 			c.reply.Spans = append(c.reply.Spans, share)
 		}
 	}
@@ -410,12 +437,10 @@ func (w *write) answer(c *call) {
 // publish follows a write that has succeeded.
 func (w *write) publish() {
 	w.show()
-	if w.hasNumbered || w.blockedBy != anEarlierPass {
-		w.earlier.heldUp = time.Time{}
+	if w.hasNumbered {
+		w.marks.Blocked(false, time.Now())
 	}
-	if w.blockedBy == anEarlierPass {
-		w.earlier.heldUp = cmp.Or(w.earlier.heldUp, time.Now())
-	}
+	w.marks.Blocked(w.blockedBy == aWatermark, time.Now())
 	w.locked(func() {
 		isRecalling := len(w.shown.Awaited) > 0
 		if w.hasNumbered || w.blockedBy == nothing && !isRecalling {
@@ -425,11 +450,8 @@ func (w *write) publish() {
 			w.shown.blocked = cmp.Or(w.shown.blocked, time.Now())
 		}
 		w.shown.retry = time.Time{}
-		if w.blockedBy == aTurn {
-			w.shown.retry, w.shown.Awaited = w.turns.ends, w.awaitedTurns()
-		}
-		if w.blockedBy == anEarlierPass {
-			w.shown.retry, w.shown.Awaited = w.earlier.heldUp.Add(earlierTime), w.awaited
+		if w.blockedBy == aWatermark {
+			w.shown.retry, w.shown.Awaited = w.standing.Retry, w.standing.Awaited
 		}
 		for _, c := range w.answered {
 			w.endCall(c, nil)

@@ -139,8 +139,8 @@ func (t *Table) Arming(id int, intent hostapi.Intent) hostapi.Arming {
 
 // Skips are the passes that one boot of a host could not list at a breakpoint.
 type Skips struct {
-	Version   uint64      `json:"version"` // a higher one is newer
-	Lost      int         `json:"lost,omitempty"`
+	Version   uint64      `json:"version"`             // a higher one is newer
+	Lost      int         `json:"lost,omitempty"`      // only in what formats 1 to 4 stored
 	Condition string      `json:"condition,omitempty"` // to which the faults belong
 	Faults    []api.Fault `json:"faults,omitempty"`
 }
@@ -152,8 +152,8 @@ func (t *Table) Skips(id int) map[uint64]Skips {
 	all := map[uint64]Skips{}
 	for _, link := range t.byID {
 		stamp := link.inventory.Skips
-		if arming, answered := link.inventory.Arming[id]; answered && (stamp.Version > 0 || arming.Lost > 0 || len(arming.Faults) > 0) {
-			all[stamp.Epoch] = Skips{stamp.Version, arming.Lost, link.intents.Load().ByID[id].Condition, arming.Faults}
+		if arming, answered := link.inventory.Arming[id]; answered && (stamp.Version > 0 || len(arming.Faults) > 0) {
+			all[stamp.Epoch] = Skips{Version: stamp.Version, Condition: link.intents.Load().ByID[id].Condition, Faults: arming.Faults}
 		}
 	}
 	return all

@@ -264,6 +264,7 @@ func (c *Service) GetHits(ctx context.Context, request api.HitsRequest) (api.Hit
 		if kept != nil && hit.Kind == api.HitSnapshot { // it may have come from another coordinator after it was given up for lost
 			hit.Note = kept.Moments[0].Hit.Note
 		}
+		hit.NoteDoubt()
 		hit.Kept = c.Backlog.Find(hit.ID) != nil || MayRead(ctx, kept)
 		hit.Storing, hit.Place = storing[hit.ID] || kept != nil && !c.Blobs.HasStored(kept.Name, kept.Builds()), places[hit.ID]
 	}
