@@ -14,6 +14,8 @@ const AtError = "error"
 // BreakpointSpec is what an engineer asks for.
 type BreakpointSpec struct {
 	Group string `json:"group"`
+	// Within narrows AnyGroup, and the steps of a record. The coordinator sets it to the groups of its owner's ticket.
+	Within Groups `json:"within,omitempty"`
 	// Location is "file.go:LINE", a function, AtError, "panic", "handler-panic" or "fatal".
 	Location  string `json:"location"`
 	Condition string `json:"condition,omitempty"`
@@ -239,6 +241,8 @@ type Hit struct {
 	LetGo bool `json:"let_go,omitempty"`
 	// Warning says why the hit may not have met its condition after all, or that its trace id is unknown.
 	Warning string `json:"warning,omitempty"`
+	// NotAllowed says that the user's ticket leaves out its group, so its place in the code and its texts are missing.
+	NotAllowed bool `json:"not_allowed,omitempty"`
 	// Basis is set at a private step. Edge says where certainty ended, if it is Predicted.
 	Basis Basis  `json:"basis,omitempty"`
 	Edge  string `json:"edge,omitempty"`

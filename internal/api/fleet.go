@@ -66,6 +66,8 @@ type Status struct {
 	Gap          string        `json:"gap,omitempty"`  // what may be missing from the fleet's history, after a restore or a recovery
 	Readers      []Reader      `json:"readers"`
 	Jobs         []Job         `json:"jobs,omitempty"`
+	// Groups are those of the user's ticket, if it names any. Processes and Crashed have no others.
+	Groups Groups `json:"groups,omitempty"`
 	// Costs say whose work has lately taken the fleet's time, the largest first.
 	Costs []Cost `json:"costs,omitempty"`
 	// Users have a breakpoint, a prompt or an editor, or have read or changed something in the last hour.

@@ -21,6 +21,7 @@ const (
 	GapNotRead     Gap = "not-read"    // reading the caller failed
 	GapTooLate     Gap = "too-late"    // the caller was running, and was not reached before it went on
 	GapNotKept     Gap = "not-kept"    // the process is not in the snapshot
+	GapNotAllowed  Gap = "not-allowed" // the user's ticket leaves out the process's group
 	GapForeign     Gap = "foreign"     // one or more services without hooks passed the request's trace on
 	GapOutside     Gap = "outside"     // in a tree: the call's server is a database, which takes no caller context
 )

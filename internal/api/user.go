@@ -37,6 +37,8 @@ func (r Role) Includes(need Role) bool {
 type User struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
+	// Groups, if there are any, are the only ones that the user may break in and read.
+	Groups Groups `json:"groups,omitempty"`
 }
 
 // InviteRequest asks for a ticket. A host's ticket has RoleHost, and its name is an optional label.

@@ -7,6 +7,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/scope"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 )
@@ -36,6 +37,7 @@ const maxRequestBytes = 64 << 10
 func (c *coordinator) routes() http.Handler {
 	mux := http.NewServeMux()
 	const limit = maxRequestBytes
+	c.tickets.Scopes = scope.Filters() // a ticket with groups is refused on any route that is not there
 
 	look := c.userWith(api.RoleLook)
 	api.GetStatus.Handle(mux, limit, look, c.status.GetStatus)

@@ -111,7 +111,9 @@ func (i Intent) SnapshotWait() time.Duration { return cmp.Or(i.Wait, DefaultSnap
 func (i Intent) ParkLimit() time.Duration { return i.SnapshotWait() / 2 }
 
 // Covers reports whether the intent is meant for members of a group.
-func (i Intent) Covers(group string) bool { return i.Group == group || i.Group == api.AnyGroup }
+func (i Intent) Covers(group string) bool {
+	return i.Group == group || i.Group == api.AnyGroup && i.Within.Allow(group)
+}
 
 // Selector picks the requests that the intent is for.
 func (i Intent) Selector() (s token.Selector) {

@@ -63,6 +63,8 @@ type Course struct {
 	Group    string        `json:"group,omitempty"`
 	Until    Goal          `json:"until,omitzero"`
 	Patience time.Duration `json:"patience,omitempty"`
+	// Within has the groups of its user's ticket. The step passes through any other.
+	Within api.Groups `json:"within,omitempty"`
 }
 
 // Follows reports whether the step is of a whole request, not of one goroutine.
@@ -70,7 +72,7 @@ func (c Course) Follows() bool { return c.Kind == api.StepRemote || c.Kind == ap
 
 // MayEndIn reports whether the step can end in a group that its request comes to.
 func (c Course) MayEndIn(group string) bool {
-	return c.Group == "" || c.Group == api.AnyGroup || c.Group == group
+	return (c.Group == "" || c.Group == api.AnyGroup || c.Group == group) && c.Within.Allow(group)
 }
 
 // BeginStepRequest steps the thread of a parked hit.

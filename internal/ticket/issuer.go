@@ -45,7 +45,11 @@ func (i *Issuer) Issue(address string, claim Claim) Ticket {
 
 func (i *Issuer) secret(claim Claim) string {
 	text := fmt.Sprintf("%s:%d:%s", claim.Role, claim.Serial, claim.Name)
-	return base64.RawURLEncoding.EncodeToString(i.Key("ticket " + text)[:24]) + ":" + text
+	purpose := "ticket "
+	if claim.Groups != "" { // a release that knows no groups must refuse it, and not take them for a part of the name
+		purpose, text = "groups ticket ", text+":"+string(claim.Groups)
+	}
+	return base64.RawURLEncoding.EncodeToString(i.Key(purpose + text)[:24]) + ":" + text
 }
 
 // Verify returns the claim of a secret that this issuer made. Other programs,
@@ -59,7 +63,8 @@ func (i *Issuer) Verify(secret string) (Claim, bool) {
 		return Claim{}, false
 	}
 	serial, err := strconv.Atoi(parts[2])
-	claim := Claim{User: api.User{Name: parts[3], Role: api.Role(parts[1])}, Serial: serial}
+	name, groups, _ := strings.Cut(parts[3], ":")
+	claim := Claim{User: api.User{Name: name, Role: api.Role(parts[1]), Groups: api.Groups(groups)}, Serial: serial}
 	if err != nil || !hmac.Equal([]byte(secret), []byte(i.secret(claim))) {
 		return Claim{}, false
 	}

@@ -69,6 +69,15 @@ func (t Ticket) Role() api.Role {
 	return api.Role(role)
 }
 
+// Groups returns the groups that the ticket claims, which only its coordinator can check.
+func (t Ticket) Groups() api.Groups {
+	const before = 4 // the proof, the role, the serial and the name
+	if parts := strings.SplitN(t.Secret, ":", before+1); len(parts) > before {
+		return api.Groups(parts[before])
+	}
+	return ""
+}
+
 // Client returns a client for the coordinator that leads the ticket's fleet.
 func (t Ticket) Client() *rpc.Client {
 	return rpc.NewGroupClient(t.Addresses(), nil, t.Coordinator, t.Secret, nil)

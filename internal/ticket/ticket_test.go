@@ -23,6 +23,28 @@ func open(t testing.TB, dir string) *Issuer {
 	return issuer
 }
 
+func TestGroupsCannotBeTakenOutOfATicket(t *testing.T) {
+	issuer, err := OpenIssuer(filepath.Join(t.TempDir(), "key"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	claim := ada
+	claim.Groups = "cart,shop:eu"
+	issued := issuer.Issue("here:1", claim)
+	if got, ok := issuer.Verify(issued.String()); !ok || got != claim || issued.Groups() != claim.Groups {
+		t.Errorf("the ticket proves %+v, %v, and claims %q", got, ok, issued.Groups())
+	}
+	for _, groups := range []string{"", ":", ":cart", ":cart,shop:eu,vault"} {
+		if got, ok := issuer.Verify(strings.TrimSuffix(issued.Secret, ":cart,shop:eu") + groups); ok {
+			t.Errorf("with the groups %q, the ticket proves %+v", groups, got)
+		}
+	}
+	// An earlier release takes all that follows the serial for a name.
+	if earlier := issuer.secret(Claim{User: api.User{Name: "ada:cart,shop:eu", Role: claim.Role}, Serial: claim.Serial}); earlier == issued.Secret {
+		t.Error("an earlier release would admit the ticket to every group")
+	}
+}
+
 func TestTicketOutlivesItsIssuer(t *testing.T) {
 	dir := t.TempDir()
 	parsed, err := Parse(" " + open(t, dir).Issue("host:1", ada).String() + "\r\n")

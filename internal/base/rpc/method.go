@@ -39,7 +39,7 @@ func (m Method[Request, Reply]) Handle(mux *http.ServeMux, limit int64, guard Gu
 			err = decode(codecOf(r), http.MaxBytesReader(w, r.Body, limit), &request)
 		}
 		if err == nil {
-			reply, err = handle(ctx, request)
+			reply, err = filtered(ctx, request, handle)
 		}
 		respond(w, codecOf(r), reply, err)
 		if lent, ok := any(reply).(Releaser); ok {

@@ -54,7 +54,10 @@ func (c *Tickets) Needs(role api.Role) rpc.Guard {
 		if len(session) > maxSessionID {
 			return nil, rpc.Errorf(rpc.Invalid, "a session id has at most %d bytes", maxSessionID)
 		}
-		ctx := WithCaller(r.Context(), Caller{claim, session, r.RemoteAddr})
+		ctx, err := c.scoped(WithCaller(r.Context(), Caller{claim, session, r.RemoteAddr}), r)
+		if err != nil {
+			return nil, err
+		}
 		// Until the hosts have called, even the list of revoked tickets may be out of date.
 		if role != api.RoleHost {
 			if err := c.Recoveries.Await(ctx); err != nil {

@@ -30,6 +30,8 @@ type Tickets struct {
 	Recoveries *roster.Recoveries
 	Hosts      *hosts.Table
 	Readers    readerTickets
+	// Scopes has a filter for each route that a ticket with groups may call.
+	Scopes rpc.Filters
 }
 
 // revocationName is what a ticket's revocations are counted under. No name has a colon or a star.

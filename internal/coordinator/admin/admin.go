@@ -47,6 +47,15 @@ type Service struct {
 }
 
 func (c *Service) Invite(ctx context.Context, request api.InviteRequest) (api.Invitation, error) {
+	if request.Groups != "" {
+		if !api.RoleDebug.Includes(request.Role) {
+			return api.Invitation{}, rpc.Errorf(rpc.Invalid, "only the roles look, snapshot and debug can be limited to groups; %q is for the whole fleet", request.Role)
+		}
+		var err error
+		if request.Groups, err = api.ParseGroups(string(request.Groups)); err != nil {
+			return api.Invitation{}, rpc.Errorf(rpc.Invalid, "%v", err)
+		}
+	}
 	if request.Role == api.RoleCoordinator {
 		return c.issue(ctx, request.Address, access.Coordinator)
 	}
@@ -72,7 +81,7 @@ func (c *Service) issue(ctx context.Context, address string, claim ticket.Claim)
 	if err := c.noteUser(claim.User); err != nil {
 		return api.Invitation{}, err
 	}
-	err := c.Audit.Write(access.CallerOf(ctx).Name, "invite", strings.TrimSpace(string(claim.Role)+" "+claim.Name))
+	err := c.Audit.Write(access.CallerOf(ctx).Name, "invite", strings.TrimSpace(string(claim.Role)+" "+claim.Name+" "+string(claim.Groups)))
 	issued := c.Tickets.Issuer.Issue(cmp.Or(address, c.Address), claim)
 	issued.Others = strings.Join(others, ",")
 	return api.Invitation{Ticket: issued.String()}, err

@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/scope"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -134,7 +135,7 @@ func (c *Service) changeable(ctx context.Context, id int) (hostapi.Intent, error
 	if role := access.CallerOf(ctx).Role; err == nil && !role.Includes(intent.Role()) {
 		err = denied(role, intent.BreakpointSpec)
 	}
-	return intent, err
+	return intent, cmp.Or(err, scope.CheckBreakpoint(ctx, intent.BreakpointSpec))
 }
 
 // ownIntent returns a breakpoint that the caller may change or clear.

@@ -34,6 +34,8 @@ type Hit struct {
 	// Record is how many steps are then recorded, into calls if Into.
 	Record int
 	Into   bool
+	// Within has the groups in which those steps may end.
+	Within api.Groups
 	// Reading is for whoever reads its stack. The floor only carries it.
 	Reading any
 	// IsStranded says that its pause is the last leader's, of which this one's clock knows nothing.

@@ -63,7 +63,7 @@ func (m *Machine) advanceRecord(j *job) {
 	case r.steps == j.hit.Record:
 		m.endRecord(j, nil)
 	case m.isRecordsTurn():
-		course := hostapi.Course{StepID: hostapi.StepID{Record: j.hit.ID}, Kind: api.StepOver, Patience: hostapi.StepPatience}
+		course := hostapi.Course{StepID: hostapi.StepID{Record: j.hit.ID}, Kind: api.StepOver, Patience: hostapi.StepPatience, Within: j.hit.Within}
 		if j.hit.Into {
 			course.Kind = api.StepInto
 		}

@@ -101,6 +101,8 @@ func (m *Machine) beginStep(e BeginStep) {
 		conflict("the fleet was paused by hand, so there is no request to step; set a breakpoint and continue")
 	case len(m.holds) > 1 || m.current.Owner != e.User && !e.Admin:
 		m.refuseHeld(e.User)
+	case !e.Course.Within.Allow(m.current.Group):
+		m.emit(Refused{e.Course.Within.Refuse("a step in process " + m.current.Process)})
 	default:
 		m.emit(Audit{e.User, string(e.Course.Kind), "from hit " + m.current.ID})
 		if h := m.holds[0]; h.User == e.User && h.expiryOf(e.Session).IsZero() { // the stop is this client's too

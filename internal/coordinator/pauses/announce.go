@@ -44,7 +44,7 @@ func (c *Service) stopFor(host string, intent hostapi.Intent, request hostapi.An
 	}
 	queued := hit.ForFloor(access.HolderOf(intent))
 	queued.Copy, queued.Record, queued.Into = intent.Keeps(), intent.Record, intent.Into
-	queued.IsRationed = intent.Rationed
+	queued.IsRationed, queued.Within = intent.Rationed, intent.Within
 	pause, err := c.Floor.Announce(queued, stands, func() {
 		if queued.Copy {
 			return

@@ -9,6 +9,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/stitch"
@@ -23,6 +24,9 @@ func (c *Service) GetCalls(ctx context.Context, request api.StackRequest) (api.C
 	stack, err := c.Stacks.GetStack(ctx, request)
 	if err != nil {
 		return api.CallList{}, err
+	}
+	if stack.Hit != nil && stack.Hit.NotAllowed {
+		return api.CallList{}, access.CheckProcess(ctx, stack.Hit.Process, stack.Hit.Group)
 	}
 	if len(stack.Frames) == 0 || stack.Frames[0].Logged == (token.Part{}) {
 		return api.CallList{}, rpc.Errorf(rpc.NotFound, "calls are kept only for a request that is tagged or picked, and this work is not known to be for one; "+

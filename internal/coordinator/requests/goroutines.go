@@ -68,7 +68,7 @@ func nameRequests(list api.GoroutineList, roots []*hop) {
 
 // runningGoroutines reads each goroutine at a moment of its own.
 func (c *Service) runningGoroutines(ctx context.Context, request api.GoroutinesRequest) (api.GoroutineList, error) {
-	members, lack, err := c.Stacks.Reach.Pick(request.Process, request.Group)
+	members, lack, err := c.Stacks.Reach.Pick(ctx, request.Process, request.Group)
 	if err != nil {
 		return api.GoroutineList{}, err
 	}

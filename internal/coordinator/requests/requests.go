@@ -115,7 +115,7 @@ func (c *Service) filter(ctx context.Context, request api.RequestsRequest) (func
 	isAnyGroup := request.Group == "" || request.Group == api.AnyGroup
 	if !isAnyGroup {
 		_, err := c.Hosts.Members(request.Group)
-		if err != nil {
+		if err = cmp.Or(access.CheckGroup(ctx, request.Group), err); err != nil {
 			return nil, err
 		}
 	}

@@ -136,7 +136,7 @@ func (c *Service) takeGroup(ctx context.Context, group string) (api.Hit, error) 
 
 // planGroup returns where a snapshot of a group opens, and its members.
 func (c *Service) planGroup(ctx context.Context, group string) (_ stage, roots []taking.Root, _ error) {
-	members, _, err := c.Stacks.Reach.Pick("", group)
+	members, _, err := c.Stacks.Reach.Pick(ctx, "", group)
 	if err != nil {
 		return stage{}, nil, err
 	}

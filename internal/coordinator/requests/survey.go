@@ -9,6 +9,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/hostapi"
@@ -44,6 +45,7 @@ func (s *survey) noteSilent(host string) {
 	s.unlisted = append(s.unlisted, api.Unlisted{Host: host, Why: "it does not answer"})
 }
 
+// survey leaves out the processes that the caller may not read.
 func (c *Service) survey(ctx context.Context) (s survey) {
 	type answer struct {
 		flights []hostapi.Flights
@@ -71,12 +73,15 @@ func (c *Service) survey(ctx context.Context) (s survey) {
 			if process.Link == nil { // it has only just started, or has exited
 				continue
 			}
-			if flights.Problem != "" {
+			isAllowed := access.GroupsOf(ctx).Allow(process.Group)
+			if flights.Problem != "" && isAllowed {
 				s.unlisted = append(s.unlisted, api.Unlisted{Host: host, Process: process.Name, Why: flights.Problem})
 			}
 			others = append(others, flights.Others...)
 			for _, flight := range flights.Requests {
-				if len(flight.Workers) > 0 {
+				if !isAllowed { // for this caller, each of its calls begins a request
+					others = append(others, callsOf(flight)...)
+				} else if len(flight.Workers) > 0 {
 					hops = append(hops, &hop{Flight: flight, process: process, now: flights.Now})
 				}
 			}
@@ -87,6 +92,14 @@ func (c *Service) survey(ctx context.Context) (s survey) {
 	s.adopt(ctx, orphans)
 	slices.SortFunc(s.roots, func(a, b *hop) int { return cmp.Compare(b.age(), a.age()) })
 	return s
+}
+
+func callsOf(flight hostapi.Flight) []token.Link {
+	calls := slices.Clone(flight.Open)
+	for _, worker := range flight.Workers {
+		calls = append(calls, worker.Call)
+	}
+	return calls
 }
 
 // adopt lists the orphans that were served throughout the survey as requests of their own: their callers have given up, or

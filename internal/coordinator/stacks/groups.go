@@ -7,6 +7,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
@@ -60,14 +61,15 @@ func (c *Service) processesOf(ctx context.Context, request api.GoroutinesRequest
 		return in, nil, err
 	}
 	if request.Process != "" || request.Group != "" {
-		picked, err = in.pick(request.Process, request.Group)
+		picked, err = in.pick(ctx, request.Process, request.Group)
 		return in, picked, err
 	}
 	if in.Kept != nil {
-		return in, []api.Process{in.Find(in.Moment.Incarnation)}, nil
+		process := in.Find(in.Moment.Incarnation)
+		return in, []api.Process{process}, access.CheckProcess(ctx, process.Name, process.Group)
 	}
 	if hit, _ := c.liveHit(request.Hit); hit != nil {
-		return in, []api.Process{in.Find(hit.At.Incarnation)}, c.needPause()
+		return in, []api.Process{in.Find(hit.At.Incarnation)}, cmp.Or(access.CheckProcess(ctx, hit.Process, hit.Group), c.needPause())
 	}
 	return in, nil, cmp.Or(c.needPause(), rpc.Errorf(rpc.Invalid, "there is no current hit; name a process or a group"))
 }

@@ -33,6 +33,12 @@ func (c *Service) StepCopy(ctx context.Context, request api.CopyStepRequest) (ap
 	if s.Kept == nil { // it has only just stopped
 		return api.CopyStep{}, errMovedOn
 	}
+	if request.Group != "" {
+		err = access.CheckGroup(ctx, request.Group)
+	}
+	if err = cmp.Or(err, s.narrow(ctx)); err != nil {
+		return api.CopyStep{}, err
+	}
 	ask := readerapi.CopyStepRequest{Step: request}
 	if request.Kind == api.StepSet || request.Kind == api.StepChanges {
 		frame, _, err := c.frameIn(ctx, request.Scope)
@@ -45,7 +51,7 @@ func (c *Service) StepCopy(ctx context.Context, request api.CopyStepRequest) (ap
 	}
 	step, err := s.askCopy(ctx, s.path, ask)
 	if err != nil {
-		return api.CopyStep{}, err
+		return api.CopyStep{}, s.explainNarrowed(err)
 	}
 	_, _ = c.positions.Get(s.positionKey(step.Path), func() (readerapi.CopyStep, error) { return placeOf(step), nil }) // only another call's asking can fail
 	step.Hit = s.hitAt(step)
@@ -68,12 +74,15 @@ func (c *Service) privateScene(ctx context.Context, id string) (Scene, error) {
 	if s.Kept == nil {
 		return s, rpc.Errorf(rpc.NotFound, "%.80q is the id of a private step, but of no snapshot", id)
 	}
+	if err := s.narrow(ctx); err != nil {
+		return c.liveScene(), err
+	}
 	step, err := c.positions.Get(s.positionKey(path), func() (readerapi.CopyStep, error) {
 		step, err := s.askCopy(context.WithoutCancel(ctx), path, readerapi.CopyStepRequest{}) // others may be waiting for the same
 		return placeOf(step), err
 	})
 	if err != nil {
-		return c.liveScene(), err
+		return c.liveScene(), s.explainNarrowed(err)
 	}
 	moment := *s.Moment
 	moment.Hit, moment.Incarnation, moment.Thread, moment.Callers = s.hitAt(step), step.In, target.Thread{Hit: trap.Hit{Seq: 1}}, nil
@@ -81,10 +90,29 @@ func (c *Service) privateScene(ctx context.Context, id string) (Scene, error) {
 	return s, nil
 }
 
+// narrow leaves other groups' processes out of the scene's private steps, so that none of their code runs for the caller.
+func (s *Scene) narrow(ctx context.Context) error {
+	s.groups = access.GroupsOf(ctx)
+	first := s.Find(s.first().Incarnation)
+	return access.CheckProcess(ctx, first.Name, first.Group)
+}
+
+// explainNarrowed adds to a step's failure that the copy lacks some of the snapshot's processes, if it does.
+func (s Scene) explainNarrowed(err error) error {
+	for _, member := range s.first().Members {
+		if member.Gap == "" && !s.groups.Allow(member.Process.Group) {
+			return rpc.Errorf(rpc.CodeOf(err), "%v (%v)", err, s.groups.Refuse("a step in process "+member.Process.Name))
+		}
+	}
+	return err
+}
+
 // first returns the snapshot's own moment.
 func (s Scene) first() *snapshot.Moment { return cmp.Or(s.origin, s.Moment) }
 
-func (s Scene) snapshotKey() string { return fmt.Sprint(s.Kept.Name, " ", s.first().Hit.ID) }
+func (s Scene) snapshotKey() string {
+	return fmt.Sprint(s.Kept.Name, " ", s.first().Hit.ID, " ", s.groups)
+}
 
 func (s Scene) positionKey(path string) [2]string { return [2]string{s.snapshotKey(), path} }
 
@@ -135,7 +163,7 @@ func (s Scene) position(user, path string) readerapi.Position {
 	at := readerapi.Position{Snapshot: s.snapshotKey(), Path: path, First: first.Incarnation, In: s.Moment.Incarnation, User: user}
 	for _, member := range first.Members {
 		incarnation := member.Process.Incarnation
-		if member.Gap != "" {
+		if member.Gap != "" || !s.groups.Allow(member.Process.Group) {
 			continue
 		}
 		subject, err := s.subjectOf(member)

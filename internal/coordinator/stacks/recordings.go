@@ -7,7 +7,9 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/coordinator/scope"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/migrate"
 	"lull.example/lull/internal/readerapi"
@@ -28,6 +30,7 @@ func (c *Service) openRecording(ctx context.Context, id string, detail api.Detai
 	if err != nil {
 		return r, err
 	}
+	record.Hit = scope.Hit(access.GroupsOf(ctx), record.Hit) // an error below may quote its note
 	switch r.Hit = &record.Hit; {
 	case image.IsStack(record.Stack):
 		stack, err = image.ParseStack(record.Stack)

@@ -46,6 +46,8 @@ type Scene struct {
 	// path leads from the moment origin to this one, if private steps have come here. Finding it takes the user's turn.
 	path, user string
 	origin     *snapshot.Moment
+	// groups are the user's, in a scene for private steps. The copy that those steps run has no other group's process.
+	groups api.Groups
 	// standstill is the floor's, from before anything in the paused fleet was looked up.
 	standstill uint64
 	// knownCallers, if it is not nil, has the api.Segment of those that need no reading, by link, and gets the others.
@@ -202,8 +204,14 @@ func (s Scene) processNames() (names []string) {
 	return names
 }
 
-// pick returns the process with a name, or else the members of a group.
-func (s Scene) pick(name, group string) (picked []api.Process, err error) {
+// pick returns the process with a name, or else the members of a group, as far as the caller may read them.
+func (s Scene) pick(ctx context.Context, name, group string) ([]api.Process, error) {
+	picked, err := s.pickAll(name, group)
+	picked, refusal := access.Narrow(ctx, picked, func(p api.Process) api.Process { return p })
+	return picked, cmp.Or(err, refusal)
+}
+
+func (s Scene) pickAll(name, group string) (picked []api.Process, err error) {
 	if s.Kept == nil {
 		residents, err := s.Hosts.Pick(name, group)
 		for _, resident := range residents {
@@ -309,7 +317,7 @@ var errNotKept = rpc.Errorf(rpc.NotFound, "that process is not in this snapshot"
 
 // KeptStack reads the stack of a snapshot's hit. Every expression needs its frames, so those are remembered.
 func (s Scene) KeptStack(ctx context.Context, detail api.Detail) (frames []api.Frame, err error) {
-	key := fmt.Sprint(s.Kept.Name, s.Moment.Hit.ID, s.early == nil)
+	key := fmt.Sprint(s.Kept.Name, s.Moment.Hit.ID, s.early == nil, s.groups)
 	if !detail.Locals {
 		return s.keptFrames.Get(key, func() ([]api.Frame, error) { return s.readStack(s.Ctx, s.start(), detail) })
 	}

@@ -23,6 +23,7 @@ import (
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/coordinator/recovery"
+	"lull.example/lull/internal/coordinator/scope"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
@@ -84,6 +85,7 @@ func (c *Service) GetStack(ctx context.Context, request api.StackRequest) (api.S
 // were asked for, and its frames must not be changed.
 func (c *Service) stack(ctx context.Context, request api.StackRequest) (recording, error) {
 	r, err := c.findStack(ctx, request)
+	r.Stack = scope.Stack(access.GroupsOf(ctx), r.Stack)
 	if request.Hit == "" { // afterwards, since the stop may change while the stack is read
 		if err := c.Floor.CheckStop(request.Stop); err != nil {
 			return recording{}, err
@@ -157,7 +159,7 @@ func (c *Service) processIn(ctx context.Context, hit, name string) (process api.
 	if r.in, err = c.wholeSceneOf(ctx, hit); err != nil {
 		return process, r, err
 	}
-	picked, err := r.in.pick(name, "")
+	picked, err := r.in.pick(ctx, name, "")
 	if err != nil {
 		return process, r, err
 	}
@@ -191,7 +193,7 @@ func (c *Service) GetSymbols(ctx context.Context, request api.SymbolsRequest) (a
 // readBuild asks about the build of a process, which may run or be in a hit's snapshot or recording.
 func readBuild[Request, Reply any](ctx context.Context, c *Service, method rpc.Method[readerapi.About[Request], Reply], hit, name string, request Request) (reply Reply, _ error) {
 	if in, _ := c.sceneOf(ctx, hit); in.Kept != nil {
-		if picked, _ := in.pick(name, ""); len(picked) > 0 {
+		if picked, _ := in.pick(ctx, name, ""); len(picked) > 0 {
 			return ReadIn(ctx, in, method, picked[0].Incarnation, request)
 		}
 	}
@@ -199,8 +201,8 @@ func readBuild[Request, Reply any](ctx context.Context, c *Service, method rpc.M
 	if err != nil {
 		return reply, err
 	}
-	build, err := c.recordedBuild(hit, name)
-	if err != nil {
+	build, err := c.recordedBuild(ctx, hit, name)
+	if err = cmp.Or(access.CheckProcess(ctx, name, process.Group), err); err != nil {
 		return reply, err
 	}
 	if build == "" || build == process.Build {
@@ -215,7 +217,7 @@ func readBuild[Request, Reply any](ctx context.Context, c *Service, method rpc.M
 }
 
 // recordedBuild returns the build that a process ran in a hit's stored stack, or "" if that does not have it.
-func (c *Service) recordedBuild(hit, name string) (string, error) {
+func (c *Service) recordedBuild(ctx context.Context, hit, name string) (string, error) {
 	if hit == "" || c.parked(hit) != nil {
 		return "", nil
 	}
@@ -225,7 +227,7 @@ func (c *Service) recordedBuild(hit, name string) (string, error) {
 	}
 	stack, err := image.ParseStack(record.Stack)
 	if i := slices.IndexFunc(stack, func(part image.Part) bool { return part.Process == name && part.Image != nil }); i >= 0 {
-		return stack[i].Build, err
+		return stack[i].Build, cmp.Or(err, access.CheckProcess(ctx, name, stack[i].Group))
 	}
 	return "", err
 }

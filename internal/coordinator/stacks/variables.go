@@ -35,6 +35,9 @@ func (c *Service) frameIn(ctx context.Context, scope api.Scope) (frame api.Frame
 		return frame, stack, rpc.Errorf(rpc.Invalid, "there is no frame %d; the stack has frames 0 to %d", scope.Frame, len(stack.Frames)-1)
 	}
 	frame = stack.Frames[scope.Frame]
+	if frame.Gap == api.GapNotAllowed {
+		return frame, stack, access.GroupsOf(ctx).Refuse(fmt.Sprintf("frame %d, in process %s,", scope.Frame, frame.Process))
+	}
 	if frame.Gap != "" {
 		return frame, stack, rpc.Errorf(rpc.Invalid, "frame %d is a gap (%s), which has no variables", scope.Frame, frame.Gap)
 	}

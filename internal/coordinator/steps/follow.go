@@ -11,6 +11,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/breakpoints"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
@@ -32,7 +33,7 @@ const (
 
 // courseOf checks a step, and settles its location, before anything moves.
 func (c *Service) courseOf(ctx context.Context, request api.StepRequest) (hostapi.Course, error) {
-	course := hostapi.Course{Kind: request.Kind, Group: request.Group, Patience: cmp.Or(request.Wait, hostapi.StepPatience)}
+	course := hostapi.Course{Kind: request.Kind, Group: request.Group, Patience: cmp.Or(request.Wait, hostapi.StepPatience), Within: access.GroupsOf(ctx)}
 	switch until := request.Kind == api.StepUntil; {
 	case !course.Follows() && !slices.Contains([]api.StepKind{api.StepOver, api.StepInto, api.StepLibraries, api.StepOut}, request.Kind):
 		return course, rpc.Errorf(rpc.Invalid, "a step is remote, until, libraries, next, step or stepout")
@@ -46,11 +47,14 @@ func (c *Service) courseOf(ctx context.Context, request api.StepRequest) (hostap
 		if _, err := c.Hosts.Members(request.Group); err != nil {
 			return course, err
 		}
+		if err := access.CheckGroup(ctx, request.Group); err != nil {
+			return course, err
+		}
 	}
 	if request.Kind != api.StepUntil {
 		return course, nil
 	}
-	intent := hostapi.Intent{BreakpointSpec: api.BreakpointSpec{Group: request.Group, Location: request.Location, InModule: request.InModule, OwnCopy: request.OwnCopy}}
+	intent := hostapi.Intent{BreakpointSpec: api.BreakpointSpec{Group: request.Group, Within: course.Within, Location: request.Location, InModule: request.InModule, OwnCopy: request.OwnCopy}}
 	if err := breakpoints.CheckSpec(intent.BreakpointSpec); err != nil {
 		return course, err
 	}

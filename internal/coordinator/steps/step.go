@@ -283,6 +283,10 @@ func (c *Service) returnToCaller(ctx context.Context, s *floor.Step, link token.
 	_ = c.Floor.AwaitCopies(ctx) // of a record's callers; the next call meets any error
 	for i := 0; i < maxProxies && !link.IsZero(); i++ {
 		caller := c.Hosts.Find(uint64(link.Incarnation))
+		if caller.Link != nil && caller.Build != "" && !s.Within.Allow(caller.Group) {
+			c.Floor.Tell(floor.FailStep{Step: s.Step, Why: s.Within.Refuse("a step into the caller " + caller.Name).Error(), Stop: true})
+			return false
+		}
 		involve(s, caller.Link)
 		plan, err := hosts.Ask(ctx, hostapi.AwaitReturn, caller, hostapi.ReturnRequest{StepID: s.StepID, Link: link})
 		if code := rpc.CodeOf(err); err != nil && code != rpc.NotFound && caller.Build != "" { // there may be a caller, so the step must not end elsewhere

@@ -282,6 +282,13 @@ func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part 
 	if !stacks.MayRead(ctx, kept) {
 		return part, stacks.ErrPrivate(kept)
 	}
+	for _, moment := range kept.Moments {
+		for _, member := range moment.Members {
+			if groups := access.GroupsOf(ctx); !groups.Allow(member.Process.Group) && (member.Gap == "" || member.Process != api.Process{}) {
+				return part, groups.Refuse("saving a snapshot that has process " + member.Process.Name)
+			}
+		}
+	}
 	if _, again := kept.Savers.Load(who); !again || request.Build == "" && request.Offset == 0 { // no byte leaves without a record
 		if err := c.Audit.Write(who, "save snapshot", "hit "+kept.ID()); err != nil {
 			return part, err

@@ -29,22 +29,33 @@ func inviteCommand() *cobra.Command {
 	cmd.Flags().StringVar(&request.Address, "address", "", "the `host:port` at which the ticket's holder reaches the coordinator")
 	label := cmd.Flags().String("label", "", "with --host, a `word` by which to revoke these tickets and no others")
 	coordinator := cmd.Flags().Bool("coordinator", false, "make a ticket for another coordinator; it yields the fleet's key, and cannot be revoked")
+	groups := cmd.Flags().String("groups", "", "let the user break in and read only the groups in this `list`, as in pricing,cart")
+	cmd.MarkFlagsMutuallyExclusive("coordinator", "host", "groups")
 	cmd.MarkFlagsMutuallyExclusive("coordinator", "host", "role")
 	cmd.MarkFlagsMutuallyExclusive("coordinator", "user", "label")
-	return asking(cmd, api.Invite, &request, func(in *invocation) error {
+	return reporting(cmd, func(in *invocation) (invitation api.Invitation, err error) {
 		request.Role = api.Role(*role)
 		switch {
 		case *coordinator:
 			request.Role = api.RoleCoordinator
 		case *host == (request.Name != ""):
-			return usageError(cmd, "give either --host or --user, or --coordinator")
+			return invitation, usageError(cmd, "give either --host or --user, or --coordinator")
 		case *host:
 			request.User = api.User{Role: api.RoleHost, Name: *label}
 		case !request.Role.IsUsers():
-			return usageError(cmd, "there is no role %q; use snapshot, look, debug or admin", *role)
+			return invitation, usageError(cmd, "there is no role %q; use snapshot, look, debug or admin", *role)
+		}
+		if cmd.Flags().Changed("groups") {
+			if request.Groups, err = api.ParseGroups(*groups); err != nil {
+				return invitation, usageError(cmd, "%v", err)
+			}
 		}
 		awaitFleet(in.ctx)
-		return nil
+		invitation, err = call(in, api.Invite, request)
+		if issued, _ := ticket.Parse(invitation.Ticket); err == nil && issued.Groups() != request.Groups {
+			return api.Invitation{}, errors.New("the coordinator runs an earlier release, which cannot limit a ticket to groups; upgrade it first")
+		}
+		return invitation, err
 	}, func(in *invocation, invitation api.Invitation) { in.out.Linef("%s", invitation.Ticket) })
 }
 
@@ -88,6 +99,9 @@ func loginCommand() *cobra.Command {
 		return user, errors.Join(login.Remember(h, cluster), h.Login(t))
 	}, func(in *invocation, user api.User) {
 		in.out.Linef("Logged in to %s as %s, with the role %s.", in.connection.Address(), user.Name, user.Role)
+		if user.Groups != "" {
+			in.out.Linef("Your ticket is only for the groups %s.", user.Groups)
+		}
 	})
 }
 

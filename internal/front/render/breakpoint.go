@@ -115,10 +115,13 @@ func Fault(fault api.Fault) string {
 }
 
 func group(b api.Breakpoint) string {
-	if b.Group == api.AnyGroup {
-		return "any group"
+	switch {
+	case b.Group != api.AnyGroup:
+		return b.Group
+	case b.Within != "":
+		return "any of " + string(b.Within)
 	}
-	return b.Group
+	return "any group"
 }
 
 func location(b api.Breakpoint) string {

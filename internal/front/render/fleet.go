@@ -31,6 +31,9 @@ func (p *Printer) State(s api.FleetState) {
 		if h.Error != "" { // its function is lull's own
 			place = []span{plain.of("an error in ")}
 		}
+		if h.NotAllowed {
+			place = []span{plain.of("a place that your ticket does not allow, in ")}
+		}
 		p.line(slices.Concat([]span{marked.of("%s", cause), plain.of(": ")}, place,
 			where(api.Frame{Process: h.Process, Group: h.Group, Host: h.Host}), []span{lineInferred(h.LineInferred)})...)
 		if h.Error != "" {
@@ -88,6 +91,9 @@ func (p *Printer) Status(s api.Status, all bool) {
 	p.Linef("Coordinator: https://%s/", s.Address)
 	p.coordinators(s)
 	p.Linef("%s on %s%s", Count(len(s.Processes), "process"), Count(len(hosts), "host"), prefixed(": ", Some(hosts, 8), ""))
+	if s.Groups != "" {
+		p.Linef("Your ticket is only for the groups %s, so other processes are not listed.", s.Groups)
+	}
 	if len(silent) > 0 {
 		p.Warnf("Silent: %s", Some(silent, 8))
 	}

@@ -24,6 +24,8 @@ func (p *Printer) Snapshots(list []api.Snapshot) {
 		location := "no breakpoint"
 		if s.Hit.File != "" {
 			location = Position(s.Hit.File, s.Hit.Line)
+		} else if s.Hit.NotAllowed {
+			location = api.NotAllowed
 		}
 		rows = append(rows, []string{
 			s.Hit.ID, s.Hit.Process, location, strconv.Itoa(len(s.Processes)), strconv.Itoa(s.Steps),

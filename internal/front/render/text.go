@@ -93,6 +93,8 @@ func Gap(f api.Frame) string {
 		return fmt.Sprintf("too late: %s was running, and was not reached before it went on", caller)
 	case api.GapNotKept:
 		return "not kept: " + cmp.Or(f.Process, "the process at the other end") + " is not in this snapshot"
+	case api.GapNotAllowed:
+		return fmt.Sprintf("not allowed: %s is in the group %s, which your ticket leaves out", f.Process, f.Group)
 	case api.GapUnserved:
 		return "unserved: the call or its reply is on its way, or its server is outside the fleet or not built with `lull build`"
 	case api.GapOutside:

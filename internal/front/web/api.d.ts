@@ -32,7 +32,7 @@ interface Variable {
   len?: number; indexed?: boolean; nested?: boolean; children?: Variable[];
 }
 interface Frame {
-  gap?: "crashed" | "returned" | "unreachable" | "untraced" | "unserved" | "unknown" | "not-read" | "too-late" | "not-kept" | "foreign" | "outside";
+  gap?: "crashed" | "returned" | "unreachable" | "untraced" | "unserved" | "unknown" | "not-read" | "too-late" | "not-kept" | "not-allowed" | "foreign" | "outside";
   address?: string; awaits?: { kind: string; address?: string; query?: string };
   process: string; group: string; host: string; function: string; file: string; line: number;
   name?: string; source_sum?: string; library?: boolean; hop: number; tie?: string; unproven?: boolean; forwarded?: boolean;

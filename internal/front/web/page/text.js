@@ -52,6 +52,7 @@ export function gapText({ gap, process, address, awaits, loop }) {
     case "not-read": return `not read: ${caller} could not be read`;
     case "too-late": return `too late: ${caller} was running, and was not reached before it went on`;
     case "not-kept": return `not kept: ${caller} is not in this snapshot`;
+    case "not-allowed": return `not allowed: ${caller} is in a group that your ticket leaves out`;
     case "unreachable": return `unreachable: the host of ${caller} did not answer`;
     case "unserved": return "unserved: the call or its reply is on its way, or its server is outside the fleet or not built with lull build";
     case "outside": return `outside: ${awaits?.kind} at ${awaits?.address ?? "an unknown address"}${awaits?.query ? `, with ${JSON.stringify(awaits.query)}` : ""}`;

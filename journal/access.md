@@ -1,0 +1,28 @@
+# Limiting who reads what
+
+## The problem
+
+A model tester with the role `snapshot` read a colleague's session token and a database's password. Roles said what a user could do to the fleet, and nothing said where.
+
+## Groups
+
+A ticket's claim has a list of groups. Its proof is derived under another purpose than a plain ticket's, since an older coordinator would have taken `ada:cart` for a name and admitted it everywhere.
+`lull invite` checks that the ticket it gets has the groups, since an older coordinator drops the field in silence.
+
+| Option | Why not, or why |
+|---|---|
+| Filter every reply by reflection | It cannot scope a request. `print --frame 7` has a reply with no group in it, and a step or a `set` acts before it replies. |
+| Check where a reader is called | One reading of a stop is shared by all users, and a stack must pass through another group's frames to reach the user's own callers. |
+| A second set of routes | Each would repeat its guards, and the two could drift. |
+| **A filter for each route, which the guard looks up** | Chosen. A route with no filter is refused, so a new one is closed until someone says how it is scoped. |
+
+Handlers that turn a name or an index into a process check the process that they found, and not the name, which may pass to another group's process meanwhile.
+Frames are hidden before one is picked by its index, so `locals`, `print`, `set` and what-ifs need no rule of their own.
+
+- **Other groups' hits stay in the list, emptied.** Dropping them would have broken pages and cursors, and hidden that a colleague's stop is what holds the fleet.
+- **`*` is narrowed, and not refused,** since the prompt and editors set every breakpoint on it. Hosts get the groups with the breakpoint, and with each step's course.
+- **A private copy leaves other groups' processes out.** Hiding only the frames would let a what-if run another service's code on its memory, with chosen input, and show the reply.
+- **A snapshot with another group's process cannot be saved.** A file without those members would need a second writer of the format. Snapshots still copy such callers, since a colleague may read them.
+- **Kubernetes' namespaces are not mapped to groups.** A group's name has no namespace in it, and any pod may choose its own by an annotation. Exec rights in one namespace would then open any group. That needs the namespace in each process's proven identity first.
+
+No speed was measured. A ticket with no groups costs one comparison in the guard, and one for each stack.
