@@ -23,7 +23,7 @@ import (
 const tillSource = "../private/testdata/till/main.go"
 
 // othersData matches what only the groups front and back have: their functions, their lines and their values.
-var othersData = regexp.MustCompile(`main\.(buy|price)|/buy|pin-4711|total|\\"(front|back)\\"`)
+var othersData = regexp.MustCompile(`main\.(buy|price)|/buy|pin-4711|total|\\"(front|back)\\"|Quote","process":"front"`)
 
 // A chain is a fleet in which front calls middle, which calls back. Its user's ticket is only for middle.
 type chain struct {
@@ -264,8 +264,10 @@ func TestBreakpointsAndStepsStayInATicketsGroups(t *testing.T) {
 
 	// A colleague's private step in the caller is of no use to the user, whose own copy has no such process.
 	own := rig.Ask[api.CopyStep](c.user, "stepout", "--hit", c.snapshot(c.user, "middle", "tax", "--snapshot").ID).Hit.ID
-	c.user.Refused("a step in process front is not allowed", "stepout", "--hit", own)
-	if out, err := fleettest.Ask[api.CopyStep](t.Context(), c.Admin.Client, "stepout", "--hit", own); err == nil { // it fails if the caller was on a core
+	if hit := rig.Ask[api.CopyStep](c.user, "stepout", "--hit", own).Hit; hit.Group != "middle" || !strings.Contains(hit.Note, "a step in process front is not allowed") {
+		t.Errorf("a private step out of the handler ended in %s, with the note %q", hit.Group, hit.Note)
+	}
+	if out := rig.Ask[api.CopyStep](c.Admin, "stepout", "--hit", own); out.Hit.Group == "front" { // unless the caller was on a core
 		c.user.Refused("a step in process front is not allowed", "stack", "--hit", out.Hit.ID)
 	}
 	both := c.inviteTo("bo", "middle,front")

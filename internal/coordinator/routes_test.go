@@ -45,6 +45,7 @@ var duties = map[string]string{
 	"api.Break":             "look work audited",
 	"api.Change":            "snapshot work audited",
 	"api.Clear":             "snapshot work audited",
+	"api.StepCopy":          "snapshot work",
 	"api.GetSaved":          "snapshot work",
 	"api.Discard":           "snapshot work audited",
 	"api.TakeSnapshot":      "snapshot work audited",
@@ -187,7 +188,7 @@ func dutiesOf(route *ast.CallExpr) string {
 	})
 	var words []string
 	for _, role := range []string{"look", "snapshot", "debug", "admin", "host"} {
-		if uses[role] || uses[role+".Protect"] {
+		if uses[role] || uses[role+".Protect"] || uses["api.Role"+strings.ToUpper(role[:1])+role[1:]] {
 			words = append(words, role)
 		}
 	}

@@ -97,14 +97,21 @@ func (s *Scene) narrow(ctx context.Context) error {
 	return access.CheckProcess(ctx, first.Name, first.Group)
 }
 
-// explainNarrowed adds to a step's failure that the copy lacks some of the snapshot's processes, if it does.
-func (s Scene) explainNarrowed(err error) error {
+// withLeftOut adds to the reason why a step went no further that its copy lacks some of the snapshot's processes, if it does.
+func (s Scene) withLeftOut(why string) string {
 	for _, member := range s.first().Members {
-		if member.Gap == "" && !s.groups.Allow(member.Process.Group) {
-			return rpc.Errorf(rpc.CodeOf(err), "%v (%v)", err, s.groups.Refuse("a step in process "+member.Process.Name))
+		if why != "" && member.Gap == "" && !s.groups.Allow(member.Process.Group) {
+			return fmt.Sprintf("%s (%v)", why, s.groups.Refuse("a step in process "+member.Process.Name))
 		}
 	}
-	return err
+	return why
+}
+
+func (s Scene) explainNarrowed(err error) error {
+	if s.groups == "" {
+		return err
+	}
+	return rpc.Errorf(rpc.CodeOf(err), "%s", s.withLeftOut(err.Error()))
 }
 
 // first returns the snapshot's own moment.
@@ -122,7 +129,7 @@ func (s Scene) hitAt(step readerapi.CopyStep) api.Hit {
 	hit.ID, hit.Kind = api.WithPath(first.ID, step.Path), api.HitStep
 	hit.Process, hit.Group, hit.Host = in.Name, in.Group, in.Host
 	hit.Breakpoint, hit.Owner, hit.Time, hit.Trace = first.Breakpoint, first.Owner, first.Time, first.Trace
-	if step.Path == "" {
+	if hit.Note = s.withLeftOut(hit.Note); step.Path == "" {
 		hit.Kind = first.Kind
 	}
 	return hit
