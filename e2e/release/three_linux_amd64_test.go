@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,7 @@ func needPrevious(t *testing.T) {
 		t.Skip("it needs -previous")
 	}
 	t.Parallel()
+	rig.Lull() // so that no fleet runs while it is built
 }
 
 // This follows the changelog: restart the coordinators one at a time, and then the agents. Every breakpoint stays armed.
@@ -94,6 +96,7 @@ func TestThreeCoordinatorsUpgradeUnderLoad(t *testing.T) {
 		before := orders.Load()
 		rig.Until(t, "orders pass at this stage", func() bool { return orders.Load() > before+3*period })
 	}
+	var byOlder int // orders that the older release may have numbered, which can pick wrongly at a change of leader
 	// The leader goes first, twice, so that both mixes of releases hold an election.
 	for stage := range fleet.Coordinators {
 		leader := rig.Must(fleet.Leader(t.Context()))
@@ -102,6 +105,9 @@ func TestThreeCoordinatorsUpgradeUnderLoad(t *testing.T) {
 		}
 		if stage == 2 {
 			leader = fleet.Coordinators[slices.IndexFunc(fleet.Coordinators, func(d *fleettest.Daemon) bool { return d.Binary == *previous })]
+		}
+		if fleettest.Stop(leader.Process); stage == 1 {
+			byOlder = int(orders.Load()) + 1
 		}
 		upgrade(leader)
 	}
@@ -119,9 +125,18 @@ func TestThreeCoordinatorsUpgradeUnderLoad(t *testing.T) {
 	if listed := len(awaitHits(logged, total)); listed != total {
 		t.Errorf("%d orders have %d hits", total, listed)
 	}
-	if picked := len(awaitHits(counted, total/period)); picked != total/period {
-		t.Errorf("the count picked %d of %d orders", picked, total)
+	picked, seen := awaitHits(counted, total/period), map[int]bool{}
+	for _, hit := range picked {
+		n, _ := strconv.Atoi(hit.Message)
+		if (n == 0 || n > byOlder && n%period != 0 || seen[n]) && hit.Note == "" {
+			t.Errorf("the count picked %q, with no note; the older release led until order %d", hit.Message, byOlder)
+		}
+		seen[n] = true
 	}
+	if len(picked) != total/period {
+		t.Errorf("the count picked %d of %d orders", len(picked), total)
+	}
+	t.Logf("%d of the count's %d hits have a note", len(slices.DeleteFunc(slices.Clone(picked), func(hit api.Hit) bool { return hit.Note == "" })), len(picked))
 }
 
 // This follows the manual's steps for going back.
