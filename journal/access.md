@@ -26,3 +26,18 @@ Frames are hidden before one is picked by its index, so `locals`, `print`, `set`
 - **Kubernetes' namespaces are not mapped to groups.** A group's name has no namespace in it, and any pod may choose its own by an annotation. Exec rights in one namespace would then open any group. That needs the namespace in each process's proven identity first.
 
 No speed was measured. A ticket with no groups costs one comparison in the guard, and one for each stack.
+
+## Masks
+
+| Option | Why not, or why |
+|---|---|
+| Mask in the reader, as it writes a value | It knows types and names exactly. But a stop's stack is read once for all users, a logpoint's message is stored once, and calls' bodies and errors never pass through it. Each would need two copies, and a change of the list would not reach stored hits. |
+| Mask in each front end | The page, Delve's clients and scripts would each need it. |
+| Guess from the value, as by its entropy | It hides ids and hashes, which people debug with. |
+| **Mask each reply in the coordinator** | Chosen. One scanner reads lull's own lines and JSON, and a few patterns read the text inside strings. It finds variables, hits and calls by their types, so a new route is masked with no more code. |
+
+- **A logpoint's message has no names in it.** `{token}` is only the token. So the reader records where each text came from, which adds the expression and two numbers to a stored hit, for each value that is not a number.
+- **Only text is masked.** `maxTokens: 4096` is worth seeing, and so is a password that is empty.
+- **`name: word` in prose is left alone,** unless it begins a later line as a header does. Go's errors are written that way, as in "jwt: the token has expired".
+- **Two masked values look equal,** so `steps --changes` would have said that a token never changed. It refuses instead.
+- **A coding agent is known by its session's id,** since a call's head is a fixed array. An agent with a shell can leave that out, which is one more reason why masks are no boundary.

@@ -171,7 +171,7 @@ func TestEveryRouteKeepsToATicketsGroups(t *testing.T) {
 	private := rig.Ask[api.CopyStep](c.Admin, "next", "--hit", theirs).Hit.ID
 
 	probes := []probe{
-		{"whoami", "same", none}, {"timeline", "same", none}, {"clock-history", "same", none}, {"end-session", "clean", none},
+		{"whoami", "same", none}, {"masks", "same", none}, {"timeline", "same", none}, {"clock-history", "same", none}, {"end-session", "clean", none},
 		{"status", "hidden", none}, {"watch", "hidden", none}, {"wait", "hidden", none},
 		{"breakpoints", "hidden", none}, {"hits", "hidden", none}, {"hits", "hidden", api.HitsRequest{Back: true, Latest: 9}},
 		{"snapshots", "hidden", none}, {"steps", "hidden", api.HitRequest{Hit: theirs}}, {"steps", "hidden", api.HitRequest{Hit: captured}},

@@ -214,6 +214,8 @@ type Hit struct {
 	Kind       HitKind   `json:"kind"`
 	Time       time.Time `json:"time"`              // fleet time
 	Message    string    `json:"message,omitempty"` // a logpoint's
+	// Fills say which expression each text in the Message came from, so that it can be masked.
+	Fills []Fill `json:"fills,omitempty"`
 	// Number is its place in its breakpoint's count of passes, if that is known.
 	Number int `json:"number,omitempty"`
 	// Condition is the one that a stop or a snapshot has met. Its breakpoint may have another by now.

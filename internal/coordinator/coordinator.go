@@ -22,6 +22,7 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/inquest"
 	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/mask"
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/coordinator/replica"
@@ -198,6 +199,9 @@ func (c *coordinator) open(config Config) (err error) {
 	c.floor = floor.New(c.ctx, c.clock, crew{c}, cmp.Or(config.HoldLimit, defaultHoldLimit), c.audit.Post)
 	c.reach = &reach.Service{Orders: c.orders, Hosts: c.hosts, Readers: c.readers}
 	c.counts = breakpoints.OpenCounts(c.db, c.hits, c.orders, c.hosts, c.member.IsAlone, c.unheard)
+	if c.masks, err = mask.Open(c.db); err != nil {
+		return err
+	}
 	c.skips, err = breakpoints.OpenSkips(c.db, c.orders, c.hosts)
 	return err
 }

@@ -61,6 +61,7 @@ func (c *coordinator) routes() http.Handler {
 	api.GetClockHistory.Handle(mux, limit, look, c.status.GetClockHistory)
 	api.Locate.Handle(mux, limit, c.atWork(look), c.breakpoints.Locate)
 	api.GetTimeline.Handle(mux, limit, look, c.status.GetTimeline)
+	api.GetMasks.Handle(mux, limit, look, c.masks.Get)
 	api.Diagnose.Handle(mux, limit, look, c.status.Diagnose)
 	api.EndSession.Handle(mux, limit, look, confirmed(c, c.pauses.EndSession))
 	mux.Handle("GET /metrics", look.Protect(c.metrics.Handler()))
@@ -84,6 +85,7 @@ func (c *coordinator) routes() http.Handler {
 	api.Forget.Handle(mux, limit, c.unless(c.recoveries.RefuseInDoubt, admin), confirmed(c, c.admin.Forget))
 	api.ReportOutside.Handle(mux, hostapi.MaxRequestBytes, admin, c.status.ReportOutside)
 	api.CatchUp.Handle(mux, limit, c.onceSure(admin), c.admin.CatchUp)
+	api.ChangeMasks.Handle(mux, limit, c.onceSure(admin), c.masks.Change)
 	api.GetAudit.Handle(mux, limit, admin, c.importer.GetAudit)
 	api.Backup.Handle(mux, limit, admin, c.saving.Read)
 	api.Recover.Handle(mux, limit, admin, func(context.Context, api.None) (api.Recovery, error) {
@@ -154,7 +156,7 @@ func (c *coordinator) whileLeading(guard rpc.Guard) rpc.Guard {
 	}
 }
 
-// userWith guards a user's call, which also shows that their session is alive.
+// userWith guards a user's call, which also shows that their session is alive. It has the reply masked, if that user's are.
 func (c *coordinator) userWith(role api.Role) rpc.Guard {
 	guard := c.whileLeading(c.tickets.Needs(role))
 	return func(r *http.Request) (context.Context, error) {
@@ -162,6 +164,7 @@ func (c *coordinator) userWith(role api.Role) rpc.Guard {
 		if err == nil || ctx != nil && rpc.CodeOf(err) == rpc.Unavailable { // one that is told to wait is alive too
 			c.pauses.Sessions.Touch(access.CallerOf(ctx).Holder())
 			c.requests.NoteUser(access.CallerOf(ctx).Name)
+			ctx = c.masks.Apply(ctx)
 		}
 		return ctx, err
 	}

@@ -40,6 +40,8 @@ var duties = map[string]string{
 	"api.GetClockHistory":   "look",
 	"api.Locate":            "look work",
 	"api.GetTimeline":       "look",
+	"api.GetMasks":          "look",
+	"api.ChangeMasks":       "admin",
 	"api.Diagnose":          "look",
 	"api.EndSession":        "look audited",
 	"api.Break":             "look work audited",

@@ -19,6 +19,7 @@ import (
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/mask"
 	"lull.example/lull/internal/coordinator/pauses"
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/readers"
@@ -64,6 +65,7 @@ type coordinator struct {
 	reach       *reach.Service
 	tickets     *access.Tickets
 	audit       *access.Audit
+	masks       *mask.List
 	clock       *clock.Clock
 	floor       *floor.Floor
 	recovery    *recovery.Service

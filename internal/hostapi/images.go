@@ -89,8 +89,9 @@ type PassList struct {
 
 // A Reading is what came of a Pass.
 type Reading struct {
-	Met     bool   `json:"met,omitempty"`
-	Message string `json:"message,omitempty"`
+	Met     bool       `json:"met,omitempty"`
+	Message string     `json:"message,omitempty"`
+	Fills   []api.Fill `json:"fills,omitempty"`
 	// Inferred says that some value in the message is: see api.Variable.
 	Inferred bool `json:"inferred,omitempty"`
 	// Trace is the request's trace id, if the image has only a guess at that and the guess is right.

@@ -92,7 +92,7 @@ func imagePass(p *inspect.Process, m *image.Image, request readerapi.PassRequest
 	if err == nil && reading.Met && request.Log != "" {
 		var message inspect.Message
 		message, err = p.Log(trap.Hit{}, request.Log)
-		reading.Message, reading.Inferred = message.Text, message.Inferred
+		reading.Message, reading.Fills, reading.Inferred = message.Text, message.Fills, message.Inferred
 	}
 	if err != nil {
 		reading.Problem = err.Error()

@@ -425,7 +425,7 @@ func Apply(p *pass.Pass, record *hostapi.HitRecord, question hostapi.Pass, readi
 	default:
 		p.Read(reading.Met, reading.Problem)
 	}
-	record.Message, record.Inferred = reading.Message, reading.Inferred
+	record.Message, record.Fills, record.Inferred = reading.Message, reading.Fills, reading.Inferred
 	if record.Trace == "" {
 		record.Trace = reading.Trace
 	}

@@ -27,10 +27,25 @@ func (set Filters) Apply(ctx context.Context, r *http.Request) (context.Context,
 	return context.WithValue(ctx, filterKey{}, filter), found
 }
 
-// filtered calls a handler, through the filter that a guard has applied, if any.
-func filtered[Request, Reply any](ctx context.Context, request Request, handle Handler[Request, Reply]) (Reply, error) {
+// An Edit returns the reply to send in place of a handler's. It has the same type.
+type Edit func(request, reply any) any
+
+type editKey struct{}
+
+// WithEdit is for a Guard. It returns a context in which the reply is edited, whatever the method.
+func WithEdit(ctx context.Context, edit Edit) context.Context {
+	return context.WithValue(ctx, editKey{}, edit)
+}
+
+// filtered calls a handler, through any filter and edit that a guard has applied.
+func filtered[Request, Reply any](ctx context.Context, request Request, handle Handler[Request, Reply]) (reply Reply, err error) {
 	if filter := ctx.Value(filterKey{}); filter != nil {
-		return filter.(Filter[Request, Reply])(ctx, request, handle)
+		reply, err = filter.(Filter[Request, Reply])(ctx, request, handle)
+	} else {
+		reply, err = handle(ctx, request)
 	}
-	return handle(ctx, request)
+	if edit, found := ctx.Value(editKey{}).(Edit); found && err == nil {
+		reply = edit(request, reply).(Reply)
+	}
+	return reply, err
 }

@@ -16,6 +16,7 @@ func Filters() rpc.Filters {
 
 	// These have nothing of any service.
 	api.WhoAmI.Filter(set, pass)
+	api.GetMasks.Filter(set, pass)
 	api.GetTimeline.Filter(set, pass)
 	api.GetClockHistory.Filter(set, pass)
 	api.EndSession.Filter(set, pass)

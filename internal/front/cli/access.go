@@ -17,7 +17,7 @@ import (
 )
 
 func accessCommands() []*cobra.Command {
-	return []*cobra.Command{inviteCommand(), loginCommand(), tunnelCommand(), revokeCommand(), forgetCommand(), catchUpCommand(), auditCommand(), backupCommand(), recoverCommand()}
+	return []*cobra.Command{inviteCommand(), loginCommand(), tunnelCommand(), revokeCommand(), masksCommand(), forgetCommand(), catchUpCommand(), auditCommand(), backupCommand(), recoverCommand()}
 }
 
 func inviteCommand() *cobra.Command {

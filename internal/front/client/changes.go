@@ -22,6 +22,9 @@ func StepsOf(ctx context.Context, c *rpc.Client, hit, expr string) (api.StepList
 	if err != nil {
 		return api.StepList{}, err
 	}
+	if slices.ContainsFunc(readings, func(r stepReading) bool { return r.value.Masked }) {
+		return api.StepList{}, errors.New("some of that value is masked as a credential, so its changes cannot be seen; name a part that is not")
+	}
 	changes := changesIn(all.Steps, readings)
 	if len(changes.Steps) == 0 && len(readings) > 0 {
 		return changes, fmt.Errorf("no step has a value for it: %w", readings[0].err)

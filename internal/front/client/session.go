@@ -41,7 +41,15 @@ type Session struct {
 
 // Open starts a session, and keeps it alive until Close.
 func Open(ctx context.Context, c *rpc.Client) (*Session, error) {
-	c = c.InSession(rand.Text())
+	return open(ctx, c.InSession(rand.Text()))
+}
+
+// OpenForAgent is Open for a coding agent, from which the coordinator masks credentials.
+func OpenForAgent(ctx context.Context, c *rpc.Client) (*Session, error) {
+	return open(ctx, c.InSession(api.AgentSession+rand.Text()))
+}
+
+func open(ctx context.Context, c *rpc.Client) (*Session, error) {
 	user, err := api.WhoAmI.Call(ctx, c, api.None{})
 	if err != nil {
 		return nil, err

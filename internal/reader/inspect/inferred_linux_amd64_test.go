@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -38,8 +39,8 @@ func TestWhatIsInferredIsMarkedAndCannotBeSet(t *testing.T) {
 	equal(t, "a kept variable", variable(caller.Locals, "count").Inferred, false)
 	equal(t, "memory that the optimised function is about to store to", x.eval(caller, "o.total").Inferred, true)
 	equal(t, "the field beside that", x.eval(caller, "o.items").Inferred, false)
-	equal(t, "a message", must.Get(x.Log(hit, "{sum}")), Message{"16", true})
-	equal(t, "another", must.Get(x.Log(hit, "{quiet}")), Message{"7", false})
+	equal(t, "a message", fmt.Sprint(must.Get(x.Log(hit, "{sum}"))), fmt.Sprint(Message{Text: "16", Inferred: true}))
+	equal(t, "another", fmt.Sprint(must.Get(x.Log(hit, "{quiet}"))), fmt.Sprint(Message{Text: "7"}))
 	for _, assignment := range [][2]string{{"sum", "1"}, {"o.items", "1"}, {"quiet", "sum"}} {
 		_, err := x.Set(top.Place, assignment[0], assignment[1])
 		wantError(t, err, "can only infer", "--debug-main")

@@ -3,6 +3,7 @@ package inspect
 import (
 	"strings"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/expr"
 )
@@ -12,6 +13,8 @@ type Message struct {
 	Text string
 	// Inferred says that some value is: see api.Variable.
 	Inferred bool
+	// Fills has the values that may hold text.
+	Fills []api.Fill
 }
 
 // Log returns a logpoint's message at a parked hit. An expression that fails is
@@ -31,7 +34,10 @@ func (p *Process) Log(hit trap.Hit, message string) (logged Message, _ error) {
 		for _, part := range parts {
 			out.WriteString(part.Text)
 			if part.Source != "" {
-				text, inferred := s.logText(part.Source)
+				text, unquoted, inferred := s.logText(part.Source)
+				if unquoted || strings.ContainsAny(text, `"[`) {
+					logged.Fills = append(logged.Fills, api.Fill{Expr: part.Source, Start: out.Len(), End: out.Len() + len(text), Unquoted: unquoted})
+				}
 				out.WriteString(text)
 				logged.Inferred = logged.Inferred || inferred
 			}
