@@ -45,7 +45,7 @@ const blockBits = 16
 
 // landmarks are the symbols whose addresses are kept.
 var landmarks = []string{exitSymbol, "runtime.sigpanic", "runtime.getitab", "runtime.text", "runtime.types", "runtime.etypes",
-	"runtime.schedule", "runtime.execute", "runtime.(*timers).check", "runtime.allgs", "runtime.gcphase"}
+	"runtime.schedule", "runtime.execute", "runtime.(*timers).check", "runtime.allgs", "runtime.gcphase", "runtime.zerobase"}
 
 const exitSymbol = "runtime.goexit.abi0"
 

@@ -79,6 +79,13 @@ func copyHookFor(name []byte, forCalls hook) copyHook {
 	switch {
 	case forCalls == nil:
 		return nil
+	case bytes.HasPrefix(name, []byte("runtime.mallocgc")):
+		return func(c *Copy) bool {
+			if c.r[ax] == 0 { // all such objects have one address
+				return c.ret(c.symbol("runtime.zerobase"))
+			}
+			return forCalls(&c.Machine)
+		}
 	case bytes.HasPrefix(name, []byte("runtime.AddCleanup[")): // nothing is ever collected
 		return func(c *Copy) bool { return c.ret(0, 0) }
 	}
@@ -92,8 +99,10 @@ func (c *Copy) makeThread() {
 	c.thread = c.word(c.field(c.g, "g", "m"))
 	c.g0, c.scheduling = c.word(c.field(c.thread, "m", "g0")), c.symbol("runtime.schedule")
 	processor := c.word(c.field(c.thread, "m", "p"))
-	c.setWord(c.field(processor, "p", "sudogcache"), c.field(processor, "p", "sudogbuf"))
-	c.setWord(c.field(processor, "p", "sudogcache")+2*wordSize, sudogs)
+	if cache, has := c.program.layout("runtime.p", "sudogcache"); has { // until Go 1.27
+		c.setWord(processor+cache, c.field(processor, "p", "sudogbuf"))
+		c.setWord(processor+cache+2*wordSize, sudogs)
+	}
 	c.page(c.symbol("runtime.gcphase")) // so that a reader sees its preset
 	c.r[tls], c.touched, c.files, c.inbox = c.own+systemStack, map[uint64]touch{}, map[int]uint64{}, map[int][]byte{}
 	c.toScheduler()

@@ -6,7 +6,7 @@
 //	path, position, stepper, cache, turns   positions, and how they are found
 //	runner, steps, until, back, changes     the moves; package step plans those that a live stop has too
 //	callers, output                         what leaves a process
-//	edges, atomics, view                    how each line and each value is known
+//	edges, sources, view                    how each line and each value is known
 //
 // A copy of a process starts in one of two ways: at the hit, or in a caller that is given its callee's reply. See runner.start.
 package private

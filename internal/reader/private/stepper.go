@@ -7,9 +7,11 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/reader/interp"
+	"lull.example/lull/internal/reader/source"
 	"lull.example/lull/internal/readerapi"
 )
 
@@ -29,9 +31,9 @@ type Request struct {
 
 // A Stepper serves all of a reader's private steps. Its zero value is ready, and it is safe for concurrent use.
 type Stepper struct {
-	cache   cache
-	turns   turns
-	sources sourceFacts
+	cache cache
+	turns turns
+	edges memo.Cache[source.Edges] // by build and file
 }
 
 // Limits on work, in instructions, of which some 30 million run in a second.

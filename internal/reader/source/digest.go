@@ -19,6 +19,7 @@ type Digest struct {
 	Stores    []history.Store `json:"stores,omitempty"`
 	// Globals has the Stores that name each global.
 	Globals map[string][]history.Store `json:"globals,omitempty"`
+	Edges   Edges                      `json:"edges,omitzero"`
 	places.Placings
 	wording
 }
@@ -33,10 +34,10 @@ func DigestOf(source string) Digest {
 	if err != nil {
 		return Digest{wording: wordingOf(source, nil, nil)}
 	}
-	marks, words := places.FindPlacings(files, file), wordingOf(source, files, file) // first, since history.Of changes the tree
+	edges, marks, words := findEdges(source, files, file), places.FindPlacings(files, file), wordingOf(source, files, file) // first, since history.Of changes the tree
 	names := expr.LocalNames(files, file)
 	stores, globals := history.Stores(files, file)
-	return Digest{history.Of(files, file), names, stores, globals, marks, words}
+	return Digest{history.Of(files, file), names, stores, globals, edges, marks, words}
 }
 
 // lines is a range of source lines, with both its ends.
