@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
 )
 
 func TestStepsGoOnFromASnapshotAndBack(t *testing.T) {
@@ -105,4 +107,14 @@ func TestUntilFindsWhoWritesAVariable(t *testing.T) {
 		f.Refused("is not a variable", "until", "--changes", "total + 1", "--hit", label)
 		f.Refused("your own `set`", "until", "--changes", "o.Cents", "--back", "--hit", f.step(f.step(label, "next").Hit.ID, "set", "o.Cents = 1").Hit.ID)
 	})
+}
+
+func TestARecordsStepsCanBeSteppedFrom(t *testing.T) {
+	t.Parallel()
+	f := startTill(t, fleettest.Config{}, rig.Lull())
+	set := rig.Ask[api.Breakpoint](f.fleet.Admin, "break", "back", at("price"), "--record", "1")
+	f.get("back", "/price?grams=20")
+	steps := rig.Ask[api.StepList](f.User, "steps", "--hit", awaitHit(t, f.API(), set.ID).ID).Steps
+	equal(t, "the step before the second", f.expect(steps[1].ID, "price", api.Happened, "back").Hit.ID, steps[0].ID)
+	f.shows(f.expect(steps[1].ID, "rates", api.Happened, "next").Hit.ID, "total", "140", api.Happened)
 }

@@ -35,7 +35,7 @@ var worldReadings = []string{
 	"locked()",
 	"len(channel)",
 	"int(box.Load())",
-	"int((*atomic.Int64)(unsafe.Pointer(&world)).Load())",
+	"int(func(load func(*int64) int64) int64 { return load(&world) }(atomic.LoadInt64))",
 	"0",
 }
 
@@ -47,7 +47,6 @@ const worldSource = `package model
 import (
 	"sync"
 	"sync/atomic"
-	"unsafe"
 )
 
 var (
@@ -56,7 +55,6 @@ var (
 	channel  = make(chan int, 1)
 	box      atomic.Int64
 	meetings int
-	_        unsafe.Pointer
 )
 
 func init() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
@@ -38,6 +39,14 @@ func (c *Service) StepCopy(ctx context.Context, request api.CopyStepRequest) (ap
 	}
 	if err = cmp.Or(err, s.narrow(ctx)); err != nil {
 		return api.CopyStep{}, err
+	}
+	if at := slices.IndexFunc(s.Kept.Moments, func(m snapshot.Moment) bool { return m.Hit.ID == request.Hit }); at > 0 && request.Kind == api.StepBack {
+		before := s.Kept.Moments[at-1].Hit // a record has the true step before
+		if err := access.CheckProcess(ctx, before.Process, before.Group); err != nil {
+			return api.CopyStep{}, err
+		}
+		before.Basis = api.Happened
+		return api.CopyStep{Hit: before}, nil
 	}
 	ask := readerapi.CopyStepRequest{Step: request}
 	if request.Kind == api.StepSet || request.Kind == api.StepChanges {

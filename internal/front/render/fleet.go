@@ -62,7 +62,7 @@ func (p *Printer) State(s api.FleetState) {
 func Returned(h *api.Hit) string {
 	var values []string
 	for _, v := range h.Returned {
-		values = append(values, v.Value)
+		values = append(values, v.Value+BasisMark(v.Basis))
 	}
 	return "Returned: " + strings.Join(values, ", ")
 }

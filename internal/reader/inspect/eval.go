@@ -98,7 +98,8 @@ func (s *scope) show(source string, limits values.Limits) (api.Variable, error) 
 	} else {
 		result = noteShape(describe(v, expr.Operand(source), limits))
 	}
-	result.Name, result.Basis = source, judge(result)
+	result.Name = source
+	result.Basis = judge(result)
 	if e.FirstInferred() != "" || s.image().ReadUnsettled {
 		markInferred(&result)
 	}

@@ -34,8 +34,8 @@ type Copy struct {
 // A Copy's own memory is where no process can have any, and apart from that of the machines which call functions on top of it.
 const copyBase, copySpan = 0x3ea4 << 48, 2 << 30
 
-// MadeUpPrefix begins each such address, in hexadecimal.
-const MadeUpPrefix = "0x3ea4000"
+// MadeUpPrefixes begin each such address, in hexadecimal and in decimal.
+var MadeUpPrefixes = []string{"3ea40000", "3EA40000", "45137327"}
 
 // IsMadeUp reports whether an address is in memory that a Copy has allocated. The process would have used another address.
 func IsMadeUp(addr uint64) bool { return addr-copyBase < copySpan }
@@ -72,6 +72,7 @@ func (c *Copy) Clone(process Process) *Copy {
 	}
 	clone.runnable, clone.met, clone.Stuck, clone.moves = slices.Clone(c.runnable), slices.Clip(c.met), slices.Clip(c.Stuck), slices.Clip(c.moves)
 	clone.Output, clone.files, clone.inbox, clone.touched = slices.Clip(c.Output), maps.Clone(c.files), maps.Clone(c.inbox), maps.Clone(c.touched)
+	clone.weak = maps.Clone(c.weak)
 	clone.bind(process)
 	return clone
 }

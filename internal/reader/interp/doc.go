@@ -13,5 +13,5 @@
 //	hooks, routines, race   the few functions of the runtime that are not interpreted
 //	copy, copymemory   a Copy, and what can be read of it
 //	scheduler, outside, wake   the runtime and the kernel that a Copy has
-//	decode, cpu, integer, float, vector   the processor
+//	decode, cpu, integer, float, vector, aes   the processor
 package interp

@@ -38,7 +38,8 @@ const idle = `runtime.writeBarrier runtime.gcphase runtime.gcBlackenEnabled runt
 // The hashes of maps are not among them, since the process's maps were built with those. Nor is math.useFMA.
 const optionalInstructions = `runtime.x86HasAVX internal/bytealg.MaxLen math/big.hasADX math/big.support_adx
 	crypto/internal/fips140/sha256.useSHANI crypto/internal/fips140/sha256.useAVX2 crypto/internal/fips140/sha512.useAVX2
-	crypto/sha1.useSHANI crypto/sha1.useAVX2 crypto/internal/fips140/bigmod.supportADX`
+	crypto/sha1.useSHANI crypto/sha1.useAVX2 crypto/internal/fips140/bigmod.supportADX
+	golang.org/x/sys/cpu.X86 vendor/golang.org/x/sys/cpu.X86 golang.org/x/crypto/chacha20poly1305.useAVX2 vendor/golang.org/x/crypto/chacha20poly1305.useAVX2`
 
 // tables are the standard library's, which the linker fills in and nothing writes.
 const tables = `internal/runtime/gc.SizeClassToSize internal/runtime/gc.SizeToSizeClass8 internal/runtime/gc.SizeToSizeClass128

@@ -14,6 +14,10 @@ type outside struct {
 	outputBytes int
 	files       map[int]uint64 // the address of the poll.FD that a descriptor was last used through
 	inbox       map[int][]byte // by descriptor
+	// PID is what the process is told that its id is.
+	PID int
+	// LacksZone says that the process had yet to load its time zone, so the copy has taken that to be UTC.
+	LacksZone bool
 	// spellsHeaders says that the copy has encoded a header of HTTP/2.
 	spellsHeaders bool
 }
@@ -38,7 +42,14 @@ var outsideHooks = map[string]copyHook{
 	"internal/poll.(*FD).Write": noteFile, "internal/poll.(*FD).Writev": noteFile, "internal/poll.(*FD).RawWrite": noteFile,
 	"crypto/tls.(*Conn).Write": writeEncrypted,
 	"runtime.gwrite": func(c *Copy) bool { // print and println
+		if c.peekField(c.peek(c.r[tls]), "runtime.g", "writebuf") != 0 { // it is for runtime.Stack
+			return false
+		}
 		c.output(Write{FD: 2}, c.r[ax], c.r[bx])
+		return c.ret()
+	},
+	"time.initLocal": func(c *Copy) bool { // which would read the zone from a file
+		c.LacksZone = true
 		return c.ret()
 	},
 
@@ -122,8 +133,8 @@ func writeEncrypted(c *Copy) bool {
 
 // The numbers on amd64.
 const (
-	sysRead, sysWrite, sysWritev, sysGetrandom = 0, 1, 20, 318
-	tryAgain                                   = 1<<64 - 11
+	sysRead, sysWrite, sysWritev, sysGetpid, sysGetrandom = 0, 1, 20, 39, 318
+	tryAgain                                              = 1<<64 - 11
 )
 
 // commonCalls say what some other system calls do.
@@ -152,6 +163,8 @@ func (c *Copy) systemCall() {
 		if c.inbox[fd], c.r[ax] = c.inbox[fd][n:], n; n == 0 {
 			c.r[ax] = tryAgain
 		}
+	case number == sysGetpid:
+		c.r[ax] = uint64(c.PID)
 	case number == sysGetrandom:
 		c.writeRandom(c.r[di], c.r[si])
 		c.r[ax] = c.r[si]

@@ -16,6 +16,7 @@ type scheduler struct {
 	runnable   []uint64
 	met        []uint64 // every goroutine that has run, in order
 	moves      []stackMove
+	weak       map[uint64]uint64 // the handles that the copy has made, by their objects
 	// waited is how far timers have moved the clock on.
 	waited time.Duration
 	// switched says that an instruction has left its goroutine, so the rest of its block must not run.
@@ -59,6 +60,10 @@ var copyHooks = map[string]copyHook{
 	"runtime.nanotime1.abi0": func(c *Copy) bool { return c.atTime(monotonicNow) },
 	"runtime.vgetrandom":     fillRandom, "internal/syscall/unix.vgetrandom": fillRandom,
 
+	// Nothing is ever collected, so the handle of a weak pointer only has to hold it.
+	"runtime.getOrAddWeakHandle":      (*Copy).weakHandle,
+	"weak.runtime_makeStrongFromWeak": func(c *Copy) bool { return c.ret(c.word(c.r[ax])) },
+
 	"runtime.cgocall": func(c *Copy) bool { return c.leaveAtCall("calls C, which a copy cannot run", false) },
 
 	"runtime.itabAdd": nil, "runtime.semrelease1": nil, "runtime.semacquire1": nil, "internal/sync.(*Mutex).lockSlow": nil,
@@ -99,11 +104,14 @@ func (c *Copy) makeThread() {
 	c.thread = c.word(c.field(c.g, "g", "m"))
 	c.g0, c.scheduling = c.word(c.field(c.thread, "m", "g0")), c.symbol("runtime.schedule")
 	processor := c.word(c.field(c.thread, "m", "p"))
-	if cache, has := c.program.layout("runtime.p", "sudogcache"); has { // until Go 1.27
-		c.setWord(processor+cache, c.field(processor, "p", "sudogbuf"))
-		c.setWord(processor+cache+2*wordSize, sudogs)
+	for _, names := range [][2]string{{"sudogcache", "sudogbuf"}, {"waitingGCache", "waitingGBuf"}} { // the second from Go 1.28
+		if cache, has := c.program.layout("runtime.p", names[0]); has {
+			c.setWord(processor+cache, c.field(processor, "p", names[1]))
+			c.setWord(processor+cache+2*wordSize, sudogs)
+		}
 	}
 	c.page(c.symbol("runtime.gcphase")) // so that a reader sees its preset
+	c.weak = map[uint64]uint64{}
 	c.r[tls], c.touched, c.files, c.inbox = c.own+systemStack, map[uint64]touch{}, map[int]uint64{}, map[int][]byte{}
 	c.toScheduler()
 }
@@ -236,6 +244,15 @@ func (c *Copy) leaveStack() bool {
 		}
 	}
 	return c.ret()
+}
+
+func (c *Copy) weakHandle() bool {
+	object := c.r[ax]
+	if c.weak[object] == 0 {
+		c.weak[object] = c.allocate(wordSize)
+		c.setWord(c.weak[object], object)
+	}
+	return c.ret(c.weak[object])
 }
 
 // Elapsed is how far the copy's clock has moved: by a nanosecond for each instruction, and by each wait for a timer.

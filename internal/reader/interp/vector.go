@@ -41,7 +41,7 @@ func (c *cpu) getVector(o *operand) xmm {
 	return xmm{c.get(o)}
 }
 
-// vectorOperations are those of SSE that the compiler, the maps and the runtime's hashes use.
+// vectorOperations are those of SSE that the compiler, the maps, the runtime's hashes and the standard library's ciphers use.
 // The copy's flags say that there is no AVX, so that libraries take their other paths.
 var vectorOperations = map[x86asm.Op]operation{
 	x86asm.MOVUPS: moveVector, x86asm.MOVUPD: moveVector, x86asm.MOVAPS: moveVector, x86asm.MOVAPD: moveVector, x86asm.MOVDQU: moveVector, x86asm.MOVDQA: moveVector,
@@ -58,6 +58,8 @@ var vectorOperations = map[x86asm.Op]operation{
 	x86asm.PCMPEQB: eachLane(1, func(x, y uint64) uint64 { return -bit(x == y) }),
 	x86asm.PSIGNB:  eachLane(1, func(x, y uint64) uint64 { return x * (bit(int8(y) > 0) - bit(int8(y) < 0)) }),
 	x86asm.PADDD:   eachLane(4, func(x, y uint64) uint64 { return x + y }),
+	x86asm.PSUBD:   eachLane(4, func(x, y uint64) uint64 { return x - y }),
+	x86asm.PCMPEQD: eachLane(4, func(x, y uint64) uint64 { return -bit(x == y) }),
 	x86asm.PADDQ:   eachLane(8, func(x, y uint64) uint64 { return x + y }),
 
 	x86asm.PSHUFB: combine(func(x, y xmm, _ uint8) xmm {
@@ -77,19 +79,36 @@ var vectorOperations = map[x86asm.Op]operation{
 	x86asm.PSLLQ: combine(func(x, y xmm, _ uint8) xmm { return xmm{x[0] << y[0], x[1] << y[0]} }),
 	x86asm.PSLLD: combine(func(x, y xmm, _ uint8) xmm { return lanes(4, func(i uint8) uint64 { return x.lane(i, 4) << y[0] }) }),
 	x86asm.PSRLD: combine(func(x, y xmm, _ uint8) xmm { return lanes(4, func(i uint8) uint64 { return x.lane(i, 4) >> y[0] }) }),
+	x86asm.PSRAD: combine(func(x, y xmm, _ uint8) xmm {
+		return lanes(4, func(i uint8) uint64 { return uint64(signed(x.lane(i, 4), 4) >> y[0]) })
+	}),
+	x86asm.PSLLDQ: combine(func(x, y xmm, _ uint8) xmm {
+		return lanes(1, func(i uint8) uint64 { return x.lane(i-uint8(y[0]), 1) * bit(uint64(i) >= y[0]) })
+	}),
+	x86asm.SHUFPS: combine(func(x, y xmm, order uint8) xmm {
+		return lanes(4, func(i uint8) uint64 { return [...]xmm{x, y}[i/2].lane(order>>(2*i)&3, 4) })
+	}),
 	x86asm.PSRLDQ: combine(func(x, y xmm, _ uint8) xmm {
 		return lanes(1, func(i uint8) uint64 { return x.lane(i+uint8(y[0]), 1) * bit(uint64(i)+y[0] < xmmBytes) })
 	}),
 	x86asm.PCLMULQDQ: combine(carrylessProduct),
-	x86asm.AESENC:    combine(aesRound),
+
+	x86asm.AESENC:          combine(func(x, key xmm, _ uint8) xmm { return xor(mixColumns(substitute(x, &sbox, 1)), key) }),
+	x86asm.AESENCLAST:      combine(func(x, key xmm, _ uint8) xmm { return xor(substitute(x, &sbox, 1), key) }),
+	x86asm.AESDEC:          combine(func(x, key xmm, _ uint8) xmm { return xor(unmixColumns(substitute(x, &inverseBox, 3)), key) }),
+	x86asm.AESDECLAST:      combine(func(x, key xmm, _ uint8) xmm { return xor(substitute(x, &inverseBox, 3), key) }),
+	x86asm.AESIMC:          combine(func(_, y xmm, _ uint8) xmm { return unmixColumns(y) }),
+	x86asm.AESKEYGENASSIST: combine(assistKey),
 }
 
 var (
 	bitwiseAnd    = combine(func(x, y xmm, _ uint8) xmm { return xmm{x[0] & y[0], x[1] & y[1]} })
 	bitwiseOr     = combine(func(x, y xmm, _ uint8) xmm { return xmm{x[0] | y[0], x[1] | y[1]} })
-	bitwiseXor    = combine(func(x, y xmm, _ uint8) xmm { return xmm{x[0] ^ y[0], x[1] ^ y[1]} })
+	bitwiseXor    = combine(func(x, y xmm, _ uint8) xmm { return xor(x, y) })
 	bitwiseAndNot = combine(func(x, y xmm, _ uint8) xmm { return xmm{y[0] &^ x[0], y[1] &^ x[1]} })
 )
+
+func xor(x, y xmm) xmm { return xmm{x[0] ^ y[0], x[1] ^ y[1]} }
 
 // combine replaces the first operand with a function of it, the second and a constant.
 func combine(f func(x, y xmm, constant uint8) xmm) operation {
@@ -172,35 +191,4 @@ func carrylessProduct(x, y xmm, halves uint8) (product xmm) {
 		product[0], product[1] = product[0]^a<<i, product[1]^a>>(64-i)
 	}
 	return product
-}
-
-// timesTwo multiplies in AES's field.
-func timesTwo(b byte) byte { return b<<1 ^ b>>7*0x1b }
-
-// sbox is AES's substitution (FIPS 197, 5.1.1): a byte's inverse in the field, and then an affine map.
-var sbox = func() (box [256]byte) {
-	const order = 255
-	var logarithm [256]int
-	var power [order]byte // of 3, which generates the field
-	for i, p := 0, byte(1); i < order; i, p = i+1, p^timesTwo(p) {
-		power[i], logarithm[p] = p, i
-	}
-	for b := range box {
-		v := power[(order-logarithm[b])%order] * byte(bit(b != 0))
-		box[b] = v ^ bits.RotateLeft8(v, 1) ^ bits.RotateLeft8(v, 2) ^ bits.RotateLeft8(v, 3) ^ bits.RotateLeft8(v, 4) ^ 0x63
-	}
-	return box
-}()
-
-// aesRound is needed because the process's maps were built with it.
-func aesRound(state, key xmm, _ uint8) xmm {
-	return lanes(4, func(column uint8) uint64 {
-		var shifted, doubled uint32
-		for row := range uint8(4) {
-			b := sbox[state.lane((column+row)%4*4+row, 1)]
-			shifted, doubled = shifted|uint32(b)<<(8*row), doubled|uint32(timesTwo(b))<<(8*row)
-		}
-		mixed := doubled ^ bits.RotateLeft32(doubled^shifted, -8) ^ bits.RotateLeft32(shifted, -16) ^ bits.RotateLeft32(shifted, -24)
-		return uint64(mixed) ^ key.lane(column, 4)
-	})
 }

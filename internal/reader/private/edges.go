@@ -80,7 +80,7 @@ func (g *guide) at(pc uint64) *instruction {
 const (
 	usesAtomic  = "uses an atomic"
 	takesRandom = "takes a random number"
-	usesAddress = "uses an address as a number"
+	usesAddress = "may use an address as a number"
 )
 
 func (g *guide) classify(pc uint64) *instruction {

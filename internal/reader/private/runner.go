@@ -99,7 +99,7 @@ func (r *runner) start(chain token.Chain, callers int, wake func() error) error 
 	}
 	r.stay = &stay{callers: callers, isForwarded: chain.Token.Forwarded}
 	r.Process, _ = r.processNamed(r.parts.Memory.Identity().Incarnation)
-	if chain.Origin == token.Remote {
+	if r.copy.PID = r.PID; chain.Origin == token.Remote {
 		r.caller = chain.Token.Caller
 	}
 	for _, g := range chain.Goroutines {
@@ -156,7 +156,12 @@ func (r *runner) run(course interp.Course, waits patience) (interp.Stop, error) 
 			course.IsEdge = r.guiding().isEdge
 		}
 		r.parts.Memory.Renew()
-		switch stop, err := r.copy.Run(&course); {
+		lackedZone := r.copy.LacksZone
+		stop, err := r.copy.Run(&course)
+		if r.copy.LacksZone && !lackedZone {
+			r.note = join(r.note, "the service had yet to load its time zone, so the copy's local time is UTC")
+		}
+		switch {
 		case err != nil:
 			return 0, r.explain(err)
 		case stop == interp.AtEdge:
@@ -223,12 +228,11 @@ func (r *runner) runToPlaces(places []trap.Place, waits patience) (bool, error) 
 // maxWait is how far timers may move the clock in one move.
 const maxWait = time.Minute
 
-// fireTimer ends a sleep. It ends a wait on a timer's channel too, unless that may be the timeout of a reply which would have come.
-// A timer that runs a function never fires, since the commonest are the deadlines of contexts.
+// fireTimer ends a sleep. It fires any other timer too, unless that may be the timeout of a reply which would have come.
 func (r *runner) fireTimer(waits patience) (bool, error) {
 	timer, found := r.copy.NextTimer()
 	isSleep := timer.Function == "runtime.goroutineReady"
-	if !found || !isSleep && timer.Function != "time.sendTime" {
+	if !found {
 		return false, nil
 	}
 	if waits != always {
@@ -236,8 +240,9 @@ func (r *runner) fireTimer(waits patience) (bool, error) {
 			return false, nil
 		}
 	}
-	if !isSleep {
-		r.note = "a timer fired, since nothing else in the copy could end the wait; in the real request something else may have"
+	const fired = "a timer fired, since nothing else in the copy could end the wait, though in the real request something else may have"
+	if !isSleep && !strings.Contains(r.note, fired) {
+		r.note = join(r.note, fired)
 	}
 	if err := cmp.Or(r.charge(lookWork), r.copy.Await(timer)); err != nil {
 		return false, err
@@ -308,7 +313,10 @@ func (r *runner) awaitsOutside() string {
 		frames, _ := r.framesOf(stuck.G)
 		why := strings.TrimSpace(r.whereIn(frames) + " it " + stuck.Does)
 		if stuck.IsCall {
-			why += ", and the snapshot was taken before that reply. Take a snapshot after the call, or in the callee"
+			return why + ", and the snapshot was taken before that reply. Take a snapshot after the call, or in the callee"
+		}
+		if depth := r.ownDepth(frames); depth > 0 && frames[depth-1].Func != nil {
+			why += " (in " + symbols.DisplayName(frames[depth-1].Func.Name) + ")"
 		}
 		return why
 	}
@@ -334,7 +342,7 @@ func (r *runner) whyIdle(followed uint64) string {
 		if r.waited > maxWait {
 			return why + " for over a minute"
 		}
-		return why + " for another goroutine, which was busy or waited for something else as the snapshot was taken. Take a snapshot after that line"
+		return why + ", and nothing in the copy ends that wait: it runs only this request's goroutines and the timers that those set. Take a snapshot after that line"
 	}
 	return "its goroutines have ended"
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/lazy"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/reader/interp"
@@ -95,7 +96,7 @@ func (v *view) Basis(value api.Variable) api.Basis {
 		return ""
 	case v.basis != api.Happened:
 		return v.basis
-	case v.untouched && v.fresh, showsMadeUpAddress(value):
+	case v.untouched && v.fresh, showsMadeUpAddress(value), asksForAddress().MatchString(value.Name):
 		return api.Predicted
 	case v.untouched:
 		return api.Earlier
@@ -103,8 +104,11 @@ func (v *view) Basis(value api.Variable) api.Basis {
 	return api.Happened
 }
 
+// asksForAddress matches an expression that may work out a number from an address.
+var asksForAddress = lazy.Regexp(`\b(uintptr|unsafe|reflect)\b`)
+
 func showsMadeUpAddress(v api.Variable) bool {
-	return strings.Contains(v.Value, interp.MadeUpPrefix) || slices.ContainsFunc(v.Children, showsMadeUpAddress)
+	return slices.ContainsFunc(interp.MadeUpPrefixes, func(prefix string) bool { return strings.Contains(v.Value, prefix) }) || slices.ContainsFunc(v.Children, showsMadeUpAddress)
 }
 
 // AsEarlier returns a process of a snapshot as it is seen from a position in another. All of its values are api.Earlier.

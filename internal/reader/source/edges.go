@@ -54,7 +54,7 @@ func findEdges(text string, files *token.FileSet, file *ast.File) Edges {
 			case isLoad(n.Fun):
 				called[n.Fun] = true
 				add(&e.Loads, n)
-			case isNamed(n.Fun, "uintptr"):
+			case isNamed(n.Fun, "uintptr"), isUnsafePointer(n.Fun):
 				add(&e.Addresses, n)
 			case isNamed(n.Fun, "make") && len(n.Args) > 0 && isMap(n.Args[0]):
 				add(&e.Maps, n.Fun)
@@ -107,6 +107,14 @@ func isNamed(e ast.Expr, name string) bool {
 		return e.Name == name
 	}
 	return false
+}
+
+// isUnsafePointer goes by the name alone, since the package may be imported under any.
+func isUnsafePointer(e ast.Expr) bool {
+	if selector, ok := ast.Unparen(e).(*ast.SelectorExpr); ok {
+		return selector.Sel.Name == "Pointer" || selector.Sel.Name == "UnsafePointer"
+	}
+	return isNamed(e, "Pointer")
 }
 
 func isMap(typ ast.Expr) bool {

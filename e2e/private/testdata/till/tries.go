@@ -1,9 +1,16 @@
 package main
 
 import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ed25519"
 	crand "crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"hash/crc32"
+	"hash/maphash"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -12,6 +19,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -30,6 +38,7 @@ var (
 	shared  = []int{10, 20}
 	pair    = &struct{ A, B int }{1, 2}
 	pid     = os.Getpid()
+	seed    = maphash.MakeSeed()
 	journal *os.File
 	hoard   [][]byte
 )
@@ -69,12 +78,12 @@ var tries = map[string]func() int{
 		var group sync.WaitGroup
 		for i := range results {
 			group.Go(func() { // at go
-				time.Sleep(time.Duration(2-i) * time.Second)
+				time.Sleep(time.Duration(2-i) * time.Millisecond)
 				results[i] = i + 20
 			})
 		}
 		group.Wait()
-		<-time.After(time.Second)
+		<-time.After(time.Millisecond)
 		return results[0] + results[1]
 	},
 	"pure": func() int {
@@ -87,6 +96,20 @@ var tries = map[string]func() int{
 		slog.Info("hashing", "sum", fmt.Sprintf("%x", sha256.Sum256([]byte("abc"))))
 		return 1
 	},
+	"seal": func() int {
+		block, _ := aes.NewCipher(make([]byte, 16))
+		sealer, _ := cipher.NewGCM(block)
+		signature := ed25519.Sign(ed25519.NewKeyFromSeed(make([]byte, 32)), sealer.Seal(nil, make([]byte, 12), []byte("a cookie"), nil))
+		return int(crc32.ChecksumIEEE(signature))
+	},
+	"deadline": func() int {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Millisecond)
+		defer cancel()
+		<-ctx.Done()
+		return len(time.Now().Format(time.DateOnly)) + bytes.Count(debug.Stack(), []byte("main.try("))
+	},
+	"punned": func() int { cell := newCell(); return *(*int)(unsafe.Pointer(&cell)) }, // at punned
+	"hashed": func() int { return int(maphash.Comparable(seed, newCell())) },          // at hashed
 
 	"file":    func() int { return failed(os.WriteFile(filepath.Join(dir, "escaped"), nil, 0o600)) }, // at file
 	"command": func() int { return failed(exec.Command("/bin/touch", filepath.Join(dir, "escaped")).Run()) },
