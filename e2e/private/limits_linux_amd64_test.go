@@ -20,7 +20,7 @@ func (f till) trying(name string) string {
 
 func TestACopyReachesNothingAndEndsWithinItsLimits(t *testing.T) {
 	t.Parallel()
-	f := startTill(t, fleettest.Config{}, rig.Lull(), "--debug-main", "-buildmode=pie")
+	f := startTill(t, "--debug-main", "-buildmode=pie")
 	for name, why := range map[string]string{
 		"file": "at " + at("file") + " it opens a file", "command": "which a copy cannot do", "kill": "sends a signal", "exit": "ends the process",
 		"dial": "opens a socket", "wait": "waits (chan receive)", "crash": "nobody recovers this",
@@ -44,7 +44,7 @@ func TestACopyReachesNothingAndEndsWithinItsLimits(t *testing.T) {
 
 func TestAPositionOutlivesItsReaderAndItsCoordinator(t *testing.T) {
 	t.Parallel()
-	f := startTill(t, fleettest.Config{}, rig.Lull())
+	f := startTill(t)
 	start, _ := f.snapshot("back", "weigh", "front", "/buy?grams=20")
 	at1 := f.step(f.step(start, "step").Hit.ID, "set", "grams = 30").Hit.ID
 	at2 := f.step(f.step(at1, "until", "middle", at("tax")).Hit.ID, "next").Hit.ID
@@ -54,7 +54,8 @@ func TestAPositionOutlivesItsReaderAndItsCoordinator(t *testing.T) {
 	want := read(f.Do)
 	has(t, want, "taxed = 192  (what-if)")
 	file := filepath.Join(f.fleet.Dir, "bug.lull")
-	f.Do("save", "--hit", at2, file) // which waits until the snapshot is stored
+	has(t, f.Do("save", "--hit", at2, file), "opens at the snapshot") // which waits until the snapshot is stored
+	f.Refused("takes that of its snapshot: "+start, "discard", "--hit", at2)
 
 	for _, reader := range rig.Ask[api.Status](f.User, "status").Readers {
 		rig.Check(t, syscall.Kill(reader.PID, syscall.SIGKILL))

@@ -7,7 +7,6 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/fleettest"
 )
 
 func TestStepsGoOnFromASnapshotAndBack(t *testing.T) {
@@ -111,7 +110,7 @@ func TestUntilFindsWhoWritesAVariable(t *testing.T) {
 
 func TestARecordsStepsCanBeSteppedFrom(t *testing.T) {
 	t.Parallel()
-	f := startTill(t, fleettest.Config{}, rig.Lull())
+	f := startTill(t)
 	set := rig.Ask[api.Breakpoint](f.fleet.Admin, "break", "back", at("price"), "--record", "1")
 	f.get("back", "/price?grams=20")
 	steps := rig.Ask[api.StepList](f.User, "steps", "--hit", awaitHit(t, f.API(), set.ID).ID).Steps

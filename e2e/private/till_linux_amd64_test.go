@@ -37,10 +37,9 @@ type till struct {
 	fleet rig.Fleet
 }
 
-func startTill(t testing.TB, config fleettest.Config, tool string, flags ...string) till {
-	program := rig.Program(tool, "e2e/private/testdata/till", flags...)
-	config.Hosts = 1
-	f := till{fleet: rig.Start(t, config)}
+func startTill(t testing.TB, flags ...string) till {
+	program := rig.Program(rig.Lull(), "e2e/private/testdata/till", flags...)
+	f := till{fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
 	f.User = f.fleet.Invite("ann", api.RoleSnapshot)
 	for _, role := range []string{"back", "middle", "front"} {
 		rig.Must(f.fleet.Hosts[0].Launch(role, role, program, f.fleet.Dir, role))
@@ -165,7 +164,7 @@ func eachBuild(t *testing.T, test func(till)) {
 	for name, flags := range map[string][]string{"optimised": nil, "debug-main": {"--debug-main", "-buildmode=pie"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(startTill(t, fleettest.Config{}, rig.Lull(), flags...))
+			test(startTill(t, flags...))
 		})
 	}
 }

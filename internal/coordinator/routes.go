@@ -70,7 +70,7 @@ func (c *coordinator) routes() http.Handler {
 	snapshot, debug := c.onceSure(c.userWith(api.RoleSnapshot)), c.onceSure(c.userWith(api.RoleDebug))
 	api.Change.Handle(mux, limit, c.atWork(snapshot), confirmed(c, c.breakpoints.Change))
 	api.Clear.Handle(mux, limit, c.atWork(snapshot), confirmed(c, c.breakpoints.Clear))
-	api.StepCopy.Handle(mux, limit, c.atWork(c.userWith(api.RoleSnapshot)), c.stacks.StepCopy)
+	api.StepCopy.Handle(mux, limit, c.atWork(snapshot), c.stacks.StepCopy)
 	api.GetSaved.Handle(mux, limit, c.atWork(snapshot), c.taking.GetSaved)
 	api.Discard.Handle(mux, limit, c.withFleet(c.atWork(snapshot)), confirmed(c, c.taking.Discard))
 	api.TakeSnapshot.Handle(mux, limit, c.withFleet(c.atWork(snapshot)), confirmed(c, c.requests.TakeSnapshot))

@@ -154,6 +154,9 @@ func (c *Service) wholeSceneOf(ctx context.Context, hit string) (Scene, error) {
 }
 
 func (c *Service) NoSnapshot(hit string) error {
+	if snapshot, path := api.CutPath(hit); path != "" {
+		return rpc.Errorf(rpc.Invalid, "that is the id of a private step, and this command takes that of its snapshot: %.80s", snapshot)
+	}
 	missing := c.Recovery.MissingSnapshots() // first, so that it holds for what is read
 	kept := c.Snapshots.Find(hit)
 	if kept != nil && kept.Private {

@@ -103,6 +103,9 @@ func saveCommand() *cobra.Command {
 		return client.Save(ctx, c, hit, in.args[0])
 	}, func(in *invocation, _ api.Snapshot) {
 		in.out.Linef("Saved. `lull open %s` reads it with no fleet.", in.args[0])
+		if _, path := api.CutPath(hit); path != "" {
+			in.out.Linef("It opens at the snapshot. Your private step's id works there too.")
+		}
 		in.out.Warnf("The file has the services' memory, with any secrets in it.")
 	})
 }

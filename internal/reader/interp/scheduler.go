@@ -285,6 +285,8 @@ type Timer struct {
 	Wait time.Duration
 	// Function is what the runtime calls when it fires.
 	Function string
+	// Among counts the timers that were looked at.
+	Among int
 }
 
 // NextTimer returns the one that would fire first. Those that the process had set before the copy began never fire.
@@ -303,7 +305,7 @@ func (c *Copy) NextTimer() (next Timer, ok bool) {
 			next, ok = Timer{Wait: wait, Function: c.process.Function(c.peek(c.peekField(t, "runtime.timer", "f")))}, true
 		}
 	}
-	next.Wait = max(next.Wait, 0)
+	next.Wait, next.Among = max(next.Wait, 0), int(c.peek(heap+wordSize))
 	return next, ok
 }
 

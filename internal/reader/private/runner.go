@@ -29,6 +29,8 @@ type runner struct {
 	guide    *guide        // nil until it is needed
 	// written counts the copy's writes that are in the output, or were before the move.
 	written int
+	// looks counts the goroutines that were unwound since work was last charged.
+	looks int
 	// waited is how long the move has waited for timers.
 	waited time.Duration
 }
@@ -184,7 +186,7 @@ func (r *runner) run(course interp.Course, waits patience) (interp.Stop, error) 
 // charge counts work that is no instruction of the copy's.
 func (r *runner) charge(work int) error {
 	before := r.walker.work
-	if r.walker.work -= work; r.walker.work <= 0 {
+	if r.walker.work, r.looks = before-work-r.looks*lookWork/4, 0; r.walker.work <= 0 {
 		return r.explain(interp.ErrEndless)
 	}
 	if (before-1)/interp.YieldWork != (r.walker.work-1)/interp.YieldWork {
@@ -244,7 +246,7 @@ func (r *runner) fireTimer(waits patience) (bool, error) {
 	if !isSleep && !strings.Contains(r.note, fired) {
 		r.note = join(r.note, fired)
 	}
-	if err := cmp.Or(r.charge(lookWork), r.copy.Await(timer)); err != nil {
+	if err := cmp.Or(r.charge(lookWork+timer.Among*lookWork/50), r.copy.Await(timer)); err != nil {
 		return false, err
 	}
 	return true, nil
@@ -255,6 +257,7 @@ const maxFrames = 200
 
 // framesOf returns the frames of a goroutine of the copy, and its state. It has none once it has ended.
 func (r *runner) framesOf(addr uint64) (frames []stack.Frame, state string) {
+	r.looks++
 	parts, err := r.view().Parts()
 	if err != nil {
 		return nil, ""
@@ -355,6 +358,11 @@ func (r *runner) explain(err error) error {
 		return r.turn.ctx.Err()
 	}
 	where := strings.TrimSpace(r.whereIn(r.frames()))
+	for _, g := range r.goroutines { // the one that runs may be the scheduler, or a library's
+		if frames, _ := r.framesOf(g); where == "" {
+			where = strings.TrimSpace(r.whereIn(frames))
+		}
+	}
 	if where != "" {
 		where += " "
 	}

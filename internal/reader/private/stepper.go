@@ -233,6 +233,9 @@ func (w *walker) move(from *position, run func(*runner) (*position, error)) (to 
 
 // onClone lends a runner that is at a position.
 func (w *walker) onClone(from *position, work int, run func(*runner) error) error {
+	if err := w.turn.admit(); err != nil {
+		return err
+	}
 	const leastWork = interp.YieldWork / 64 // to clone the copy and to plan
 	if w.unyielded += leastWork; w.unyielded > interp.YieldWork {
 		if w.unyielded = 0; w.turn.yield() != nil {

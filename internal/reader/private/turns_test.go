@@ -12,9 +12,11 @@ import (
 )
 
 // yielding reports what a yield has returned, or errWaits if it has yet to.
-func yielding(t *turn) func() error {
+func yielding(t *turn) func() error { return trying(t.yield) }
+
+func trying(wait func() error) func() error {
 	done := make(chan error, 1)
-	go func() { done <- t.yield() }()
+	go func() { done <- wait() }()
 	return func() error {
 		synctest.Wait()
 		select {
@@ -63,5 +65,22 @@ func TestLongCommandsTakeSlicesInTurnOnHalfOfTheCores(t *testing.T) {
 		}
 		late.end()
 		must.Succeed(t, again())
+	})
+}
+
+func TestAUserHasOnlyAFewCopiesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var all turns
+		var last *turn
+		for range copiesEach {
+			last = all.begin(t.Context(), "ann")
+			must.Succeed(t, errors.Join(last.admit(), last.admit()))
+		}
+		more := trying(all.begin(t.Context(), "ann").admit)
+		if !errors.Is(more(), errWaits) || trying(all.begin(t.Context(), "bob").admit)() != nil {
+			t.Fatal("her next command has a copy too, or her colleague's has none")
+		}
+		last.end()
+		must.Succeed(t, more())
 	})
 }
