@@ -76,6 +76,9 @@ func TestStepsGoUpThroughCallersToTheResponse(t *testing.T) {
 		start, _ = f.snapshot("front", "front-call", "front", "/buy?grams=20")
 		f.Refused("at "+at("front-call")+" it calls /till/Quote", "next", "--hit", start)
 		f.Refused("take a snapshot in the callee", "step", "--remote", "--hit", start)
+		start, _ = f.snapshot("back", "price", "front", "/compare?ends=1")
+		waits := f.step(f.step(start, "until", "front", at("compared")).Hit.ID, "set", "ends = false").Hit.ID
+		f.Refused("goroutines waits at "+at("get")+" for the reply to its own call", "until", "front", at("buy"), "--hit", waits)
 		start, _ = f.snapshot("middle", "middle-call", "front", "/buy?grams=20")
 		f.Refused("at "+at("middle-call")+" it calls GET "+f.file("back")+"/price", "next", "--hit", start)
 	})

@@ -49,7 +49,6 @@ var duties = map[string]string{
 	"api.Clear":             "snapshot work audited",
 	"api.StepCopy":          "snapshot work",
 	"api.GetSaved":          "snapshot work",
-	"api.StepCopy":          "snapshot work",
 	"api.Discard":           "snapshot work audited",
 	"api.TakeSnapshot":      "snapshot work audited",
 	"api.Pause":             "debug work audited",

@@ -11,7 +11,7 @@ import (
 )
 
 // A Copy runs a process's goroutines on from a moment, on private memory. It has no way to reach anything outside: every
-// instruction is interpreted, and the only system calls are a read and a write that use its own buffers.
+// instruction is interpreted, and its system calls are only imitated.
 //
 // The same calls on the same process always give the same result. A Copy is for one goroutine, but any number may Clone
 // or Read one that no longer runs.

@@ -3,11 +3,12 @@ package interp
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 )
 
-// outside stands for the kernel. A write is noted and not made, a read gets only what Deliver has brought, and
-// any other system call leaves its goroutine Stuck.
+// outside stands for the kernel. A write is noted and not made, a read gets only what Deliver has brought, a close does nothing,
+// and nearly any other system call leaves its goroutine Stuck.
 type outside struct {
 	// Output has every write, in order.
 	Output      []Write
@@ -137,10 +138,13 @@ const (
 	tryAgain                                              = 1<<64 - 11
 )
 
+// answerless are calls that tell a program only that they worked: close, shutdown, setsockopt, fsync, fdatasync and epoll_ctl.
+var answerless = []uint64{3, 48, 54, 74, 75, 233}
+
 // commonCalls say what some other system calls do.
 var commonCalls = map[uint64]string{
-	3: "closes a file or a socket", 5: "looks at a file", 8: "seeks in a file", 17: "reads a file", 18: "writes to a file at an offset", 41: "opens a socket",
-	42: "opens a connection", 44: "sends a datagram", 46: "sends a datagram", 56: "starts a process", 62: "sends a signal", 74: "syncs a file", 75: "syncs a file",
+	5: "looks at a file", 8: "seeks in a file", 17: "reads a file", 18: "writes to a file at an offset", 41: "opens a socket",
+	42: "opens a connection", 44: "sends a datagram", 46: "sends a datagram", 56: "starts a process", 62: "sends a signal",
 	231: "ends the process", 257: "opens a file", 258: "makes a folder", 262: "looks at a file", 263: "removes a file", 264: "renames a file", 293: "makes a pipe",
 }
 
@@ -163,6 +167,8 @@ func (c *Copy) systemCall() {
 		if c.inbox[fd], c.r[ax] = c.inbox[fd][n:], n; n == 0 {
 			c.r[ax] = tryAgain
 		}
+	case slices.Contains(answerless, number):
+		c.r[ax] = 0
 	case number == sysGetpid:
 		c.r[ax] = uint64(c.PID)
 	case number == sysGetrandom:

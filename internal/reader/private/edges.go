@@ -180,7 +180,7 @@ func (g *guide) doubtOfLoad(line symbols.Call) string {
 	}
 	switch edges := g.edgesOf(line.File); {
 	case !edges.IsKnown:
-		return "reads shared memory, in code whose source lull does not have"
+		return "reads shared memory in a way that may be atomic"
 	case edges.LoadsAnywhere || slices.Contains(edges.Loads, line.Line):
 		return usesAtomic
 	}

@@ -40,8 +40,9 @@ type stay struct {
 	callers int
 	// first is the position at which the copy of this process began.
 	first *position
-	// goroutines are those that worked for the request then.
+	// goroutines are those that worked for the request then. Handler is the one that served it, or zero.
 	goroutines []uint64
+	handler    uint64
 	// caller is the call that the request answers, or zero. IsForwarded says that it came through something with no hooks.
 	caller      token.Link
 	isForwarded bool

@@ -99,7 +99,7 @@ func (r *runner) start(chain token.Chain, callers int, wake func() error) error 
 	if !chain.Unproven {
 		r.copy.Request = chain.Inbound
 	}
-	r.stay = &stay{callers: callers, isForwarded: chain.Token.Forwarded}
+	r.stay = &stay{callers: callers, isForwarded: chain.Token.Forwarded, handler: chain.Request.Handler.Addr}
 	r.Process, _ = r.processNamed(r.parts.Memory.Identity().Incarnation)
 	if r.copy.PID = r.PID; chain.Origin == token.Remote {
 		r.caller = chain.Token.Caller
@@ -311,9 +311,13 @@ func (r *runner) isServed() bool {
 
 // awaitsOutside says what some goroutine needs that the copy cannot give it, or returns "".
 func (r *runner) awaitsOutside() string {
-	if len(r.copy.Stuck) > 0 {
-		stuck := r.copy.Stuck[0]
+	ofLibrary := "" // what a goroutine with none of the program's own code needs, which may not matter
+	for _, stuck := range r.copy.Stuck {
 		frames, _ := r.framesOf(stuck.G)
+		if r.ownDepth(frames) < 0 {
+			ofLibrary = cmp.Or(ofLibrary, "a library's goroutine "+stuck.Does)
+			continue
+		}
 		why := strings.TrimSpace(r.whereIn(frames) + " it " + stuck.Does)
 		if stuck.IsCall {
 			return why + ", and the snapshot was taken before that reply. Take a snapshot after the call, or in the callee"
@@ -326,6 +330,25 @@ func (r *runner) awaitsOutside() string {
 	for _, g := range r.copy.Goroutines() {
 		if frames, state := r.framesOf(g); state == "IO wait" && r.ownDepth(frames) >= 0 {
 			return strings.TrimSpace(r.whereIn(frames)) + " it waits for data from the network, which the snapshot does not have. Take a snapshot after that line"
+		}
+	}
+	return cmp.Or(r.awaitsOtherCall(), ofLibrary)
+}
+
+// awaitsOtherCall is awaitsOutside for the request's goroutines that were already in calls as the snapshot was taken.
+func (r *runner) awaitsOtherCall() string {
+	records, err := r.view().CallRecords()
+	if err != nil || r.handler == 0 {
+		return ""
+	}
+	activities, _ := records.Related(r.handler) // those that can be read will do
+	r.looks += len(activities)
+	for _, activity := range activities {
+		if activity.Call.IsZero() || slices.Contains(r.copy.Goroutines(), activity.Goroutine.Addr) {
+			continue
+		}
+		if frames, _ := r.framesOf(activity.Goroutine.Addr); r.ownDepth(frames) >= 0 {
+			return "another of the request's goroutines waits" + r.whereIn(frames) + " for the reply to its own call, which the snapshot does not have. Take a snapshot after the wait for that goroutine"
 		}
 	}
 	return ""

@@ -1,7 +1,6 @@
 package private
 
 import (
-	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -9,14 +8,17 @@ import (
 	"lull.example/lull/internal/reader/source"
 )
 
-// plainPackages are some of the standard library's that have no bare atomic load in any release. So their source is not needed, which few hosts have.
-var plainPackages = strings.Fields(`bufio bytes cmp container/heap container/list context encoding/base64 encoding/binary encoding/hex errors fmt
-	internal/strconv internal/stringslite io iter maps math math/bits net/netip net/textproto net/url path slices sort strconv strings time
-	unicode unicode/utf16 unicode/utf8`)
+// withBareLoads begin the paths of all the standard library's files that have a bare atomic load, in any release.
+var withBareLoads = strings.Fields(`crypto/internal/entropy/ go/types/ internal/bisect/ internal/poll/ internal/runtime/ internal/testlog/
+	net/http/h2_bundle.go net/http/internal/http2/ runtime/ sync/ syscall/ vendor/golang.org/x/net/quic/ vendor/golang.org/x/tools/`)
 
-var errNoSource = errors.New("no host has the file as it was built")
+func mayHaveBareLoads(standardFile string) bool {
+	return !strings.HasSuffix(standardFile, ".go") || strings.HasPrefix(path.Base(standardFile), "lull_") ||
+		slices.ContainsFunc(withBareLoads, func(prefix string) bool { return strings.HasPrefix(standardFile, prefix) })
+}
 
-// edgesOf returns those of a file, which lull build has noted for the program's own. It looks for the text of any other.
+// edgesOf returns those of a file. It asks no host for a library's source, since a step must have the same basis once the hosts have gone.
+// So those of a library are unknown, unless it is the standard one.
 func (g *guide) edgesOf(file string) source.Edges {
 	found, ok := g.files[file]
 	if ok {
@@ -24,18 +26,9 @@ func (g *guide) edgesOf(file string) source.Edges {
 	}
 	switch libraries := g.parts.Libraries; {
 	case libraries.IsStandard(file):
-		found.IsKnown = strings.HasSuffix(file, ".go") && slices.Contains(plainPackages, path.Dir(strings.TrimPrefix(file, libraries.Goroot)))
+		found.IsKnown = !mayHaveBareLoads(strings.TrimPrefix(file, libraries.Goroot))
 	case !libraries.Contains(file):
 		found = g.parts.Digest(file).Edges
-	}
-	if !found.IsKnown {
-		found, _ = g.edges.Get([2]string{string(g.parts.Memory.Identity().Build), file}, func() (source.Edges, error) { // a failure leaves them unknown
-			text, ok := g.parts.BuiltSource(file)
-			if !ok {
-				return source.Edges{}, errNoSource
-			}
-			return source.EdgesOf(text), nil
-		})
 	}
 	g.files[file] = found
 	return found

@@ -7,11 +7,9 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/reader/interp"
-	"lull.example/lull/internal/reader/source"
 	"lull.example/lull/internal/readerapi"
 )
 
@@ -33,7 +31,6 @@ type Request struct {
 type Stepper struct {
 	cache cache
 	turns turns
-	edges memo.Cache[source.Edges] // by build and file
 }
 
 // Limits on work, in instructions, of which some 30 million run in a second.

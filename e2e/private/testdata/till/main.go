@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -98,6 +99,39 @@ func buy(w http.ResponseWriter, r *http.Request) {
 	_, _ = io.WriteString(w, answer.Value) // at front-reply
 }
 
+// compare makes two calls at once. The second has no reply until the first has had its own.
+func compare(w http.ResponseWriter, r *http.Request) {
+	get := func(target string) {
+		request, _ := http.NewRequestWithContext(r.Context(), http.MethodGet, "http://"+address("back")+target, nil)
+		if response, err := http.DefaultClient.Do(request); err == nil { // at get
+			response.Body.Close()
+		}
+	}
+	var calls sync.WaitGroup
+	calls.Go(func() { get("/meet?wait=1") })
+	get("/meet")
+	calls.Go(func() {
+		get("/price")
+		ends := r.FormValue("ends") != ""
+		if ends { // at compared
+			get("/meet")
+		}
+	})
+	calls.Wait()
+}
+
+var meeting = make(chan bool)
+
+// meet makes one request wait for two others.
+func meet(_ http.ResponseWriter, r *http.Request) {
+	if r.FormValue("wait") == "" {
+		meeting <- true
+		return
+	}
+	<-meeting
+	<-meeting
+}
+
 func address(role string) string { return addresses[role] }
 
 var addresses = map[string]string{}
@@ -120,6 +154,8 @@ func main() {
 	}
 	http.HandleFunc("/buy", buy)
 	http.HandleFunc("/price", price)
+	http.HandleFunc("/compare", compare)
+	http.HandleFunc("/meet", meet)
 	http.HandleFunc("/try", try)
 	if err := os.WriteFile(filepath.Join(dir, role), []byte(listener.Addr().String()), 0o600); err != nil {
 		log.Fatal(err)
