@@ -54,5 +54,10 @@ func TestOnlyWhatTheGoroutineTouchedHappened(t *testing.T) {
 		f.shows(end, "main.pair.B", "2", api.Earlier)
 		f.shows(end, "uintptr(unsafe.Pointer(main.pair))%8", "0", api.Predicted)
 		f.shows(end, "main.pair.A + main.pair.B", "7", api.Predicted) // which is of two moments
+
+		start, _ = f.snapshot("back", "try", "back", "/try?real=1&name=digest")
+		inside := f.step(start, "until", "back", "crypto/sha1.blockGeneric").Hit
+		equal(f.T, "in code that the processor chooses, the edge", inside.Edge, "asks which instructions the processor has")
+		f.shows(f.step(start, "until", "back", at("tried")).Hit.ID, `"crypto/sha1".useSHANI`, "false", api.Predicted)
 	})
 }

@@ -9,6 +9,8 @@ type touches struct {
 	first, firstSize uint64
 	// low and high bound its present stack.
 	low, high uint64
+	// HasPickedCode says that a library has asked what the processor has. It may then take another way than in the process, to the same result.
+	HasPickedCode bool
 }
 
 // A touch has a bit for each byte of a page.
@@ -41,6 +43,9 @@ func (c *Copy) noteAccess(addr, size uint64, writes bool) {
 	if c.course.IsEdge == nil || c.isPrivate(addr) {
 		return
 	}
+	if p, ok := c.presetAt(addr); ok && p.picksCode {
+		c.HasPickedCode = true
+	}
 	t := c.touched[addr/pageSize]
 	before := t
 	for at := addr % pageSize; at < addr%pageSize+size; at++ {
@@ -52,9 +57,24 @@ func (c *Copy) noteAccess(addr, size uint64, writes bool) {
 	}
 }
 
+// presetAt returns the one that has an address, if the copy does not have the process's value there.
+func (c *Copy) presetAt(addr uint64) (_ preset, ok bool) {
+	in, bias := c.moduleAt(addr)
+	if in == nil {
+		return preset{}, false
+	}
+	if list := in.presetsFrom(addr - bias); len(list) > 0 && list[0].addr <= addr-bias && !list[0].onlyInCalls && list[0].source != initial {
+		return list[0], true
+	}
+	return preset{}, false
+}
+
 // Touched reports whether the first goroutine has used all of a range, or had it to itself. It also
 // reports whether it has written any of that outside its stack. It knows only of runs whose Course had an IsEdge.
 func (c *Copy) Touched(addr, size uint64) (all, written bool) {
+	if _, isPreset := c.presetAt(addr); isPreset {
+		return false, true
+	}
 	all = true
 	for ; size > 0; addr, size = addr+1, size-1 {
 		if c.isPrivate(addr) {

@@ -17,6 +17,8 @@ type preset struct {
 	elementBytes uint64
 	// onlyInCalls says that a Copy has the process's value, since it goes on with the process's own goroutines.
 	onlyInCalls bool
+	// picksCode says that it tells a library what the processor has.
+	picksCode bool
 }
 
 type presetSource uint8
@@ -62,13 +64,16 @@ const inUseByGoroutines = `runtime.lullCore runtime.lullCycles runtime.runningPa
 	runtime.stringType runtime.sliceType runtime.uint16Type runtime.uint32Type runtime.uint64Type`
 
 var presets = func() map[string]preset {
-	all := map[string]preset{"internal/cpu.X86": {source: features}}
+	all := map[string]preset{"internal/cpu.X86": {source: features, picksCode: true}}
 	for source, names := range map[presetSource]string{
-		zeros: idle + " " + optionalInstructions, isTrue: "runtime.x86HasPOPCNT runtime.x86HasSSE41 runtime.x86HasFMA", initial: tables + " " + caches,
+		zeros: idle, isTrue: "runtime.x86HasPOPCNT runtime.x86HasSSE41 runtime.x86HasFMA", initial: tables + " " + caches,
 	} {
 		for name := range strings.FieldsSeq(names) {
 			all[name] = preset{source: source}
 		}
+	}
+	for name := range strings.FieldsSeq(optionalInstructions) {
+		all[name] = preset{source: zeros, picksCode: true}
 	}
 	for name := range strings.FieldsSeq(caches + " " + inUseByGoroutines) {
 		all[name] = preset{source: all[name].source, onlyInCalls: true}

@@ -116,12 +116,14 @@ func isRuntime(path string) bool {
 }
 
 // pure begin the names of the runtime's functions whose effect follows from their arguments and the memory that those lead to.
-// They are what compiled code and package reflect call to allocate, copy, compare, convert, use a map, defer and panic.
+// They are what compiled code and package reflect call to allocate, copy, compare, convert, use a map, defer and panic,
+// and what lull build has it call to keep variables.
 var pure = strings.Fields(`newobject newarray mallocgc freegc unsafe_New makeslice growslice moveSlice makemap makechan
 	mapaccess mapassign mapdelete mapclear maplen concatstring concatbyte conv assert typeAssert interfaceSwitch getitab ifaceE2I resolve
 	sigpanic panic goPanic gopanic gorecover defer morestack duff gcWriteBarrier wbMove wbZero typed memmove memclr memequal memhash
 	slicebyte slicerune slicecopy stringtoslice intstring decoderune countrunes cmpstring strequal strhash ifaceeq efaceeq interequal
-	nilinterequal interhash nilinterhash f32 f64 c64 c128 complex128div unsafeslice unsafestring checkptr racecall racefunc raceread racewrite Error`)
+	nilinterequal interhash nilinterhash f32 f64 c64 c128 complex128div unsafeslice unsafestring checkptr racecall racefunc raceread racewrite Error
+	lullMarkFrame`)
 
 func isPure(function string) bool {
 	name := symbols.BaseName(function)

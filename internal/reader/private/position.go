@@ -76,6 +76,14 @@ func (p *position) sets() (list []*visit) {
 	return list
 }
 
+// shownBasis is the basis, but in a library that may have chosen other code than the real request's. The steps go on to happen once that returns.
+func (p *position) shownBasis() (_ api.Basis, edge string) {
+	if p.basis == api.Happened && p.frame.Library && p.copy.HasPickedCode {
+		return api.Predicted, "asks which instructions the processor has"
+	}
+	return p.basis, p.edge
+}
+
 func (p *position) check() string { return checkOf(p.Incarnation, p.copy.Ticks, p.copy.Registers().PC) }
 
 // bytes is about how much memory it takes. The first of its stay is a small part.

@@ -106,10 +106,10 @@ type arrival struct {
 func (a *arrival) describe() readerapi.CopyStep {
 	hit := api.Hit{
 		File: a.frame.File, Line: a.frame.Line, Function: a.frame.Function, Goroutine: a.frame.Place.Goroutine, LineInferred: a.frame.LineInferred,
-		Basis: a.basis, Note: join(a.note, a.end), Returned: a.returned,
+		Note: join(a.note, a.end), Returned: a.returned,
 	}
-	if a.basis == api.Predicted {
-		hit.Edge = a.edge
+	if hit.Basis, hit.Edge = a.shownBasis(); hit.Basis != api.Predicted {
+		hit.Edge = ""
 	}
 	step := api.CopyStep{Hit: hit, Was: a.was, Now: a.now}
 	if a.hasRun {

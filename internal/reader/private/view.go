@@ -36,7 +36,8 @@ func (r *runner) thread() target.Thread {
 }
 
 func (r *runner) target() *view {
-	return &view{Process: r.snapshot.Target(), source: r.parts.Memory, copy: r.copy, thread: r.thread(), basis: r.basis}
+	basis, _ := r.shownBasis()
+	return &view{Process: r.snapshot.Target(), source: r.parts.Memory, copy: r.copy, thread: r.thread(), basis: basis}
 }
 
 // view returns the process as it is at the position.

@@ -7,6 +7,7 @@ import (
 	"crypto/cipher"
 	"crypto/ed25519"
 	crand "crypto/rand"
+	"crypto/sha1"
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
@@ -96,6 +97,7 @@ var tries = map[string]func() int{
 		slog.Info("hashing", "sum", fmt.Sprintf("%x", sha256.Sum256([]byte("abc"))))
 		return 1
 	},
+	"digest": func() int { return int(sha1.Sum([]byte("abc"))[0]) },
 	"seal": func() int {
 		block, _ := aes.NewCipher(make([]byte, 16))
 		sealer, _ := cipher.NewGCM(block)
