@@ -23,7 +23,8 @@ Frames are hidden before one is picked by its index, so `locals`, `print`, `set`
 - **`*` is narrowed, and not refused,** since the prompt and editors set every breakpoint on it. Hosts get the groups with the breakpoint, and with each step's course.
 - **A private copy leaves other groups' processes out.** Hiding only the frames would let a what-if run another service's code on its memory, with chosen input, and show the reply.
 - **A snapshot with another group's process cannot be saved.** A file without those members would need a second writer of the format. Snapshots still copy such callers, since a colleague may read them.
-- **Kubernetes' namespaces are not mapped to groups.** A group's name has no namespace in it, and any pod may choose its own by an annotation. Exec rights in one namespace would then open any group. That needs the namespace in each process's proven identity first.
+- **On Kubernetes, a group counts only while its user may exec in every namespace that has a pod of it.** The first idea, each group with a pod in the user's namespaces, is unsound: a pod chooses its group by an annotation, so it could name any.
+  The name of a workload with no pod can still be taken. Closing that needs the namespace in every process, hit and breakpoint, which changes what a group is. The rules ran against client-go's fakes, and not on a cluster.
 
 No speed was measured. A ticket with no groups costs one comparison in the guard, and one for each stack.
 

@@ -312,10 +312,12 @@ func logIn(c cluster) {
 	out, err := ada.tryLull("login", "--kubernetes")
 	refused("lull-look", out, err)
 
+	c.kubectl("create", "role", "exec", "--namespace=shop", "--verb=create", "--resource=pods/exec")
+	c.kubectl("create", "rolebinding", "ada-exec", "--namespace=shop", "--role=exec", "--serviceaccount=default:ada")
 	for _, role := range []api.Role{api.RoleLook, api.RoleDebug} {
 		c.kubectl("create", "clusterrolebinding", "ada-"+string(role), "--clusterrole=lull-"+string(role), "--serviceaccount=default:ada")
-		if user := decode[api.User](c, ada.lull("login", "--kubernetes", "--json")); user.Role != role {
-			c.Fatalf("want the role %s, and got %+v", role, user)
+		if user := decode[api.User](c, ada.lull("login", "--kubernetes", "--json")); user.Role != role || user.Groups == "" || !user.Groups.Allow("pricing") {
+			c.Fatalf("want the role %s and the groups of shop, and got %+v", role, user)
 		}
 	}
 	for _, claim := range []string{`user: admin, groups: []`, `user: "system:serviceaccount:default:ada", groups: ["system:masters"]`} {

@@ -270,6 +270,6 @@ func TestBreakpointsAndStepsStayInATicketsGroups(t *testing.T) {
 	if out := rig.Ask[api.CopyStep](c.Admin, "stepout", "--hit", own); out.Hit.Group == "front" { // unless the caller was on a core
 		c.user.Refused("a step in process front is not allowed", "stack", "--hit", out.Hit.ID)
 	}
-	both := c.inviteTo("bo", "middle,front")
+	both := c.inviteTo("bo", "middle,front,"+strings.Repeat("x", 16_000)) // near the longest list
 	both.Do("save", "--hit", c.snapshot(both, "middle", "tax", "--snapshot").ID, filepath.Join(c.Dir, "saved.lull"))
 }

@@ -13,7 +13,7 @@ import (
 type Groups string
 
 // maxGroupsBytes keeps a ticket small enough for a request's header.
-const maxGroupsBytes = 4096
+const maxGroupsBytes = 16 << 10
 
 // ParseGroups checks a user's list, and sorts it. An empty list is an error, and never the whole fleet.
 func ParseGroups(list string) (Groups, error) {

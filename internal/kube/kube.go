@@ -105,6 +105,9 @@ func Member(pod string, annotations map[string]string, container string) (group,
 	return group + "-" + container, pod + "-" + container
 }
 
+// HookGroup returns the group in which the commands of an enrolled pod's hooks run.
+func HookGroup(annotations map[string]string) string { return annotations[GroupAnnotation] + "-hook" }
+
 // CheckRuntime refuses a container runtime that is known not to let a plugin change a container's arguments.
 func CheckRuntime(name, version string) error {
 	release := semver.MajorMinor("v" + strings.TrimPrefix(version, "v"))

@@ -31,6 +31,9 @@ type TicketSpec struct {
 type TicketStatus struct {
 	Refusal string   `json:"refusal,omitempty"`
 	Role    api.Role `json:"role,omitempty"`
+	// Groups are the ticket's, and Namespaces those in which its user had to be allowed to exec. A ticket for the whole fleet has neither.
+	Groups     api.Groups `json:"groups,omitempty"`
+	Namespaces []string   `json:"namespaces,omitempty"`
 	// Sealed is the ticket. Other users may read the resource, and only its maker has the key.
 	Sealed []byte `json:"sealed,omitempty"`
 }

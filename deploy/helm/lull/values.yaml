@@ -26,6 +26,10 @@ longestPause: 20m
 # Turn it on if a pod that notices a pause is worse than one that starts late. See journal/switches.md.
 withoutWebhook: Start
 
+# Let every user with a role read every enrolled service. It is off because they could then read namespaces in which they may not exec.
+# Turn it on if one team has the whole cluster, and its engineers have no right to exec. See journal/access.md.
+wholeFleetTickets: false
+
 clusterDomain: cluster.local
 # These place the coordinators, the readers and the controller. An agent runs on every node.
 nodeSelector: {}

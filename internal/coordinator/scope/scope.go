@@ -78,7 +78,9 @@ func within(ctx context.Context, spec api.BreakpointSpec, next rpc.Handler[api.B
 	if err := access.CheckGroup(ctx, spec.Group); err != nil {
 		return api.Breakpoint{}, err
 	}
-	spec.Within = access.GroupsOf(ctx)
+	if spec.Group == api.AnyGroup || spec.Record > 0 { // no other can leave its group
+		spec.Within = access.GroupsOf(ctx)
+	}
 	return next(ctx, spec)
 }
 

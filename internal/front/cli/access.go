@@ -51,11 +51,11 @@ func inviteCommand() *cobra.Command {
 			}
 		}
 		awaitFleet(in.ctx)
-		invitation, err = call(in, api.Invite, request)
-		if issued, _ := ticket.Parse(invitation.Ticket); err == nil && issued.Groups() != request.Groups {
-			return api.Invitation{}, errors.New("the coordinator runs an earlier release, which cannot limit a ticket to groups; upgrade it first")
+		fleet, err := in.client()
+		if err != nil {
+			return invitation, err
 		}
-		return invitation, err
+		return ticket.Invite(in.ctx, fleet, request)
 	}, func(in *invocation, invitation api.Invitation) { in.out.Linef("%s", invitation.Ticket) })
 }
 

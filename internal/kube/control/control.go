@@ -39,6 +39,9 @@ type Config struct {
 	Namespace string      // lull's own
 	Enroller  webhook.Enroller
 	Listen    string // the webhooks' address
+	// WholeFleet gives every user a ticket with no groups. It is off because each could then read namespaces in which they may not exec.
+	// Turn it on if all who have a role may read every enrolled service. See journal/access.md.
+	WholeFleet bool
 }
 
 type controller struct {

@@ -14,9 +14,10 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/kube"
 )
 
-// ledger is a ConfigMap with each role that a user was given, until that user is revoked. An administrator can delete a Ticket
+// ledger is a ConfigMap with each role that a user was given, and for which groups, until that user is revoked. An administrator can delete a Ticket
 // object, and its user would then never be reviewed again. A finalizer would see that too, but would block an uninstallation.
 const ledger = "lull-users"
 
@@ -24,8 +25,29 @@ func ledgerKey(user string, role api.Role) string {
 	return fmt.Sprintf("%s.%.16x", role, sha256.Sum256([]byte(user)))
 }
 
-func (c *controller) enter(ctx context.Context, user string, role api.Role) error {
-	patch, err := json.Marshal(map[string]any{"data": map[string]string{ledgerKey(user, role): user}})
+// withGroups ends the key of an entry whose value has a ticket's groups, on a line before its user.
+const withGroups = ".groups"
+
+func entryOf(user string, status *kube.TicketStatus) (key, value string) {
+	if status.Groups == "" {
+		return ledgerKey(user, status.Role), user
+	}
+	value = string(status.Groups) + "\n" + user
+	return ledgerKey(value, status.Role) + withGroups, value
+}
+
+func parseEntry(key, value string) (user string, role api.Role, groups api.Groups) {
+	name, _, _ := strings.Cut(key, ".")
+	if !strings.HasSuffix(key, withGroups) {
+		return value, api.Role(name), ""
+	}
+	list, user, _ := strings.Cut(value, "\n")
+	return user, api.Role(name), api.Groups(list)
+}
+
+func (c *controller) enter(ctx context.Context, user string, status *kube.TicketStatus) error {
+	key, value := entryOf(user, status)
+	patch, err := json.Marshal(map[string]any{"data": map[string]string{key: value}})
 	if err == nil {
 		_, err = c.Cluster.CoreV1().ConfigMaps(c.Namespace).Patch(ctx, ledger, types.MergePatchType, patch, meta.PatchOptions{})
 	}
@@ -41,8 +63,11 @@ func (c *controller) reviewLedger(ctx context.Context) error {
 	}
 	logins := c.logins()
 	for _, l := range logins {
-		if l.Status != nil && l.Status.Role != "" && given.Data[ledgerKey(l.Spec.User, l.Status.Role)] == "" { // it is older than the ledger
-			err = errors.Join(err, c.enter(ctx, l.Spec.User, l.Status.Role))
+		if l.Status == nil || l.Status.Role == "" {
+			continue
+		}
+		if key, _ := entryOf(l.Spec.User, l.Status); given.Data[key] == "" { // it is older than the ledger
+			err = errors.Join(err, c.enter(ctx, l.Spec.User, l.Status))
 		}
 	}
 	if err != nil || len(unvouched(given.Data, logins)) == 0 {
@@ -58,7 +83,7 @@ func (c *controller) reviewLedger(ctx context.Context) error {
 	}
 	logins = asLogins(objects)
 	for _, key := range unvouched(given.Data, logins) {
-		user := given.Data[key]
+		user, _, _ := parseEntry(key, given.Data[key])
 		err = c.revoke(ctx, user, slices.DeleteFunc(slices.Clone(logins), func(l login) bool { return l.Spec.User != user }))
 		if err != nil {
 			return err
@@ -71,10 +96,10 @@ func (c *controller) reviewLedger(ctx context.Context) error {
 
 // unvouched returns the ledger's keys that have no login. One that is being answered may be about to get any role.
 func unvouched(given map[string]string, logins []login) (keys []string) {
-	for key, user := range given {
-		role, _, _ := strings.Cut(key, ".")
+	for key, value := range given {
+		user, role, groups := parseEntry(key, value)
 		vouches := func(l login) bool {
-			return l.Spec.User == user && (l.Status == nil || l.Status.Role.Includes(api.Role(role)))
+			return l.Spec.User == user && (l.Status == nil || l.Status.Role.Includes(role) && l.Status.Groups.Include(groups))
 		}
 		if !slices.ContainsFunc(logins, vouches) {
 			keys = append(keys, key)

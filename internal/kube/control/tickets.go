@@ -20,6 +20,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/kube"
+	"lull.example/lull/internal/ticket"
 )
 
 const (
@@ -87,31 +88,38 @@ func (c *controller) decide(ctx context.Context, spec kube.TicketSpec) (*kube.Ti
 		if !allowed || !spec.Role.Includes(role) {
 			continue
 		}
-		err = c.enter(ctx, spec.User, role)
+		status, err := c.grant(ctx, spec, role)
+		if err != nil || status.Refusal != "" {
+			return status, err
+		}
+		err = c.enter(ctx, spec.User, status)
 		if err != nil {
 			return nil, err
 		}
-		invitation, err := api.Invite.Call(ctx, c.Fleet, api.InviteRequest{User: api.User{Name: userName(spec.User), Role: role}})
+		invitation, err := ticket.Invite(ctx, c.Fleet, api.InviteRequest{User: api.User{Name: userName(spec.User), Role: role, Groups: status.Groups}})
 		if err != nil && rpc.CodeOf(err) != rpc.Conflict {
 			return nil, err
 		}
-		var sealed []byte
 		if err == nil {
-			sealed, err = kube.SealTicket(spec.PublicKey, invitation.Ticket)
+			status.Sealed, err = kube.SealTicket(spec.PublicKey, invitation.Ticket)
 		}
 		if err != nil {
 			return &kube.TicketStatus{Refusal: err.Error()}, nil
 		}
-		return &kube.TicketStatus{Role: role, Sealed: sealed}, nil
+		return status, nil
 	}
 	return &kube.TicketStatus{Refusal: fmt.Sprintf("%q has no role in lull; ask to be bound to the ClusterRole lull-look, lull-snapshot, lull-debug or lull-admin", spec.User)}, nil
 }
 
 // allows asks the API server about a verb that has the role's name.
 func (c *controller) allows(ctx context.Context, spec kube.TicketSpec, role api.Role) (bool, error) {
+	return c.review(ctx, spec, authorization.ResourceAttributes{Group: kube.APIGroup, Resource: kube.TicketResource, Verb: string(role)})
+}
+
+// review asks the API server whether a login's user may do something.
+func (c *controller) review(ctx context.Context, spec kube.TicketSpec, action authorization.ResourceAttributes) (bool, error) {
 	review, err := c.Cluster.AuthorizationV1().SubjectAccessReviews().Create(ctx, &authorization.SubjectAccessReview{Spec: authorization.SubjectAccessReviewSpec{
-		User: spec.User, Groups: spec.Groups,
-		ResourceAttributes: &authorization.ResourceAttributes{Group: kube.APIGroup, Resource: kube.TicketResource, Verb: string(role)},
+		User: spec.User, Groups: spec.Groups, ResourceAttributes: &action,
 	}}, meta.CreateOptions{})
 	return err == nil && review.Status.Allowed, err
 }
@@ -127,13 +135,14 @@ func (c *controller) reviewTickets(ctx context.Context) (err error) {
 			err = errors.Join(err, c.deleteLogins(ctx, l))
 		}
 	}
+	namespacesByGroup := c.namespacesByGroup()
 	for user, logins := range byUser {
-		err = errors.Join(err, c.reviewUser(ctx, user, logins))
+		err = errors.Join(err, c.reviewUser(ctx, user, logins, namespacesByGroup))
 	}
 	return err
 }
 
-func (c *controller) reviewUser(ctx context.Context, user string, logins []login) error {
+func (c *controller) reviewUser(ctx context.Context, user string, logins []login, namespacesByGroup map[string][]string) error {
 	newest, superseded := newestOfEachRole(logins)
 	for role, l := range newest {
 		allowed, err := c.allows(ctx, l.Spec, role)
@@ -144,6 +153,19 @@ func (c *controller) reviewUser(ctx context.Context, user string, logins []login
 			continue
 		}
 		return c.revoke(ctx, user, logins)
+	}
+	for _, l := range logins {
+		if slices.ContainsFunc(superseded, func(old login) bool { return old.Name == l.Name }) {
+			continue
+		}
+		l.Spec = newest[l.Status.Role].Spec // which has the user's latest groups in the cluster
+		stands, err := c.keepsGroups(ctx, l, namespacesByGroup)
+		if err != nil {
+			return err
+		}
+		if !stands {
+			return c.revoke(ctx, user, logins)
+		}
 	}
 	return c.deleteLogins(ctx, superseded...)
 }
@@ -175,7 +197,7 @@ func newestOfEachRole(logins []login) (newest map[api.Role]login, superseded []l
 		}
 	}
 	for _, l := range logins {
-		if l.Name != newest[l.Status.Role].Name && time.Since(l.CreationTimestamp.Time) > refusalLife { // its maker has read it
+		if by := newest[l.Status.Role]; l.Name != by.Name && by.Status.Groups.Include(l.Status.Groups) && time.Since(l.CreationTimestamp.Time) > refusalLife { // its maker has read it
 			superseded = append(superseded, l)
 		}
 	}

@@ -75,7 +75,7 @@ func CountsGrace(pod *core.Pod, container string) bool {
 // behind returns a hook in which a command of the helper's runs the container's own.
 func (e Enroller) behind(command []string, pod *core.Pod, c *core.Container, hook *core.LifecycleHandler) *core.LifecycleHandler {
 	if hook.Exec != nil && !IsSkipped(pod, c.Name) {
-		group := pod.Annotations[kube.GroupAnnotation] + "-hook"
+		group := kube.HookGroup(pod.Annotations)
 		command = append(command, "-group="+group, "-permit="+e.Key.Permit(group, group))
 	}
 	if hook.Sleep != nil {

@@ -60,7 +60,7 @@ spec:
       containers:
         - name: control
           {{- include "lull.image" . | nindent 10 }}
-          command: [lull-kube, control, {{ printf "--image=%s" .Values.image | quote }}, --longest-pause={{ .Values.longestPause }}]
+          command: [lull-kube, control, {{ printf "--image=%s" .Values.image | quote }}, --longest-pause={{ .Values.longestPause }}, --whole-fleet-tickets={{ eq (toString .Values.wholeFleetTickets) "true" }}]
           env:
             - {{ include "lull.field" (list "POD_NAMESPACE" "metadata.namespace") }}
             - {{ include "lull.secret" (list "LULL_TICKET" "control") }}

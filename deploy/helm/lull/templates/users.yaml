@@ -34,6 +34,8 @@ spec:
               properties:
                 refusal: {type: string}
                 role: {type: string}
+                groups: {type: string}
+                namespaces: {type: array, items: {type: string}}
                 sealed: {type: string}
 ---
 # The API server itself checks who asks, so lull has no caller to authenticate.
