@@ -32,10 +32,12 @@ the finishing of transfers in processes without the longer routine, and the revo
 
 The importers of the fourth release's backups on hosts stay, with about 800 lines. Those are stored data, and may be the only copies. So do the readers of old stacks and old builds' variables.
 
+Without tests, the new format added 108 lines and removed 57, and the deletion added 50 and removed 167. The chart's change, which also dropped its hook, added 170 and removed 114.
+
 `scripts/upgrade` upgrades the sixth release's fleets under load, follows the manual's steps for going back, and opens an archive of each format.
 
 ## Counts through an upgrade
 
 `TestThreeCoordinatorsUpgradeUnderLoad` sends numbered orders to two hosts in turn, under a `% 7` logpoint. With four copies of the upgrade tests on four cores, 5 of 24 runs picked a wrong pass with no note.
-Four of those six picks came so early that the sixth release must have numbered them, at its own change of leader. The test therefore checks the picks from that release's last term on, and their number over the whole run.
-The other two came at about the agents' restarts. With hosts that report how far their passes are complete, 24 of 24 runs passed, and 10 of them had hits with a note.
+Four of those six picks came so early that the sixth release probably numbered them, at its own change of leader. The test therefore checks the picks from that release's last term on, and their number over the whole run.
+The other two came later, and were not traced. With hosts that report how far their passes are complete, 24 of 24 runs passed, and 10 of them had hits with a note.
