@@ -20,6 +20,8 @@ type Book struct {
 	// Unknown is the most passes that closed counters may have had and not reported. UnknownOn names their last few hosts.
 	Unknown   uint64   `json:"unknown,omitempty"`
 	UnknownOn []string `json:"unknown_on,omitempty"`
+	// Ahead is the fleet time up to which passes have been counted before all hosts' watermarks were past them.
+	Ahead int64 `json:"ahead,omitempty"`
 	// WasBehind says that some counter has had answers which the Book does not know of.
 	WasBehind bool `json:"was_behind,omitempty"`
 	// Uncounted is how many passes have been taken off Total.

@@ -53,7 +53,7 @@ type HostState struct {
 	Name    string
 	MayPass bool // the breakpoint may be armed there
 	IsLost  bool // it has been absent for AskTime already
-	// HasShare says that its passes are sure misses. It reports when the share is recalled.
+	// HasShare says that its next passes are sure misses. It reports when the share is recalled.
 	HasShare bool
 }
 
@@ -93,9 +93,10 @@ func (w *Watermarks) Follow(roster []HostState) {
 }
 
 // TakeOver says that the count comes from another coordinator, so that any host may have passes from the outage.
-func (w *Watermarks) TakeOver(now time.Time) {
+// Ahead is the Book's.
+func (w *Watermarks) TakeOver(ahead int64, now time.Time) {
 	for _, m := range w.marks {
-		m.isUnheard = true
+		m.isUnheard, m.overtaken = true, ahead
 	}
 	w.AwaitRejoin(now)
 }
@@ -250,11 +251,14 @@ func (w *Watermarks) Blocked(is bool, now time.Time) {
 	}
 }
 
-// Overtake says that a pass has been counted while some hosts were missing.
-func (w *Watermarks) Overtake(missing []string, pass int64) {
-	for _, host := range missing {
-		w.byHost[host].overtaken = max(w.byHost[host].overtaken, pass)
+// Overtake says that a host's passes up to some time have been counted. It reports whether another host's watermark was short of that.
+func (w *Watermarks) Overtake(host string, pass int64) (isAhead bool) {
+	for _, m := range w.marks {
+		if m.Name != host && m.completeUpTo() < pass {
+			m.overtaken, isAhead = max(m.overtaken, pass), isAhead || m.MayPass
+		}
 	}
+	return isAhead
 }
 
 // WasOvertaken reports whether later passes than one may have been counted while its host was missing.

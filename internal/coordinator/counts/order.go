@@ -97,6 +97,13 @@ func (w *write) waitingBesides(c *call) (passes uint64, s hitcount.Standing) {
 	return passes + w.marks.Untested(c.host), s
 }
 
+// overtake follows the counting of a host's passes up to some time.
+func (w *write) overtake(host string, pass int64) {
+	if w.marks.Overtake(host, pass) {
+		w.book.Ahead = max(w.book.Ahead, pass)
+	}
+}
+
 // doubtOf says why a hit's number is not certain, or is empty.
 func doubtOf(s hitcount.Standing, overtakenHost string) string {
 	var doubts []string

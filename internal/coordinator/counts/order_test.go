@@ -133,3 +133,18 @@ func TestAForgottenHostsHitsFromAFullDiskSayThatTheyAreNotCounted(t *testing.T) 
 	}
 	f.expect("1", "2")
 }
+
+func TestANewLeaderKnowsThatTheLastOneCountedAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, "== 2", 0)
+		f.logOnAllHosts()
+		f.fleet.AbsentFor = func(time.Duration) []string { return []string{"a"} }
+		f.tell("b", 2, 0, hitcount.Report{Epoch: 20, Wanted: 1}, passAt(2, 1))
+		f.start(f.db)
+		f.tell("b", 3, 0, hitcount.Report{Epoch: 20, Decided: 1, Limit: 1, Wanted: 1})
+		f.tell("a", 1, 0, hitcount.Report{Epoch: 10, Wanted: 1}, passAt(1, 1))
+		if hits := f.listed(); len(hits) != 1 || !strings.Contains(hits[0].Doubt, "host a did not answer") {
+			t.Errorf("the hits are %+v", hits)
+		}
+	})
+}

@@ -30,7 +30,7 @@ func (w *write) followOutage() {
 	}
 	if !o.hasBegun && len(w.calls) > 0 {
 		o.hasBegun = true
-		w.marks.TakeOver(time.Now())
+		w.marks.TakeOver(w.book.Ahead, time.Now())
 	}
 	if o.hasBegun && !o.allHaveCalled {
 		w.marks.AwaitRejoin(time.Now())

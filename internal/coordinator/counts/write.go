@@ -207,6 +207,8 @@ func (w *write) run() {
 		if w.entry(c.Report.Epoch); !c.noted {
 			w.note(c)
 		}
+	}
+	for _, c := range w.calls {
 		w.marks.Withdraw(c.host, 0)
 		w.hasHeld = w.hasHeld || slices.ContainsFunc(c.Passes, func(p hostapi.WaitingPass) bool { return p.Held })
 	}
@@ -260,7 +262,10 @@ func (w *write) note(c *call) {
 			w.close(other)
 		}
 	}
-	w.book.Note(c.host, c.Report)
+	before := w.book.Total
+	if w.book.Note(c.host, c.Report); w.book.Total > before { // under a share, at times that are not known
+		w.overtake(c.host, c.arrived.UnixNano())
+	}
 	w.book.Hosts[epoch].Memory = w.memories[c.host]
 	if wasClosed && !known.Closed {
 		hitlog.ReopenCounter(w.tx, w.breakpoint, epoch)
@@ -275,7 +280,9 @@ func (w *write) note(c *call) {
 	}
 	hitlog.ReopenHost(w.tx, w.breakpoint, c.host)
 	w.recallUnstored(c)
-	w.noteWatermark(c)
+	if w.noteWatermark(c); len(c.Passes) > 0 { // until all of the write's reports are noted
+		w.marks.Withdraw(c.host, c.first)
+	}
 	c.noted, c.reply.Rulings = true, map[string]hostapi.CountRuling{}
 	c.Passes = slices.DeleteFunc(c.Passes, func(p hostapi.WaitingPass) bool {
 		number, isHit := w.numberOf(p.Record.ID)
@@ -343,9 +350,9 @@ func (w *write) skip() {
 	for _, c := range w.calls {
 		e := w.book.Hosts[c.Report.Epoch]
 		if before := e.Through; c.Report.Wanted > before {
-			others, s := w.waitingBesides(c)
+			others, _ := w.waitingBesides(c)
 			if w.book.Skip(c.Report.Epoch, c.Report.Wanted, others); e.Through > before {
-				w.marks.Overtake(slices.Concat(s.Missing(), s.Awaited), c.latestPass(e.Through))
+				w.overtake(c.host, c.latestPass(e.Through))
 			}
 		}
 	}
@@ -417,7 +424,7 @@ func (w *write) number(c *call, p hostapi.WaitingPass, s hitcount.Standing) bool
 			keyedMisses.Put(w.tx, w.promiseKey(id), true)
 		}
 	}
-	w.marks.Overtake(s.Missing(), at)
+	w.overtake(c.host, at)
 	return true
 }
 

@@ -30,8 +30,6 @@ const (
 
 var orderSeeds = flag.Uint64("order-seeds", 60, "how many seeds TestAHitIsTheRightPassOrSaysWhyItMayNotBe tries")
 
-const passesInARun = 16
-
 type simPass struct {
 	rank        int // by time, in the fleet, from 1
 	time, ready time.Time
@@ -46,18 +44,21 @@ type simHost struct {
 	awayFrom, back time.Time
 
 	owesReport atomic.Bool // an answer has told of passes that wait
+	isRecalled atomic.Bool
 
-	mu      sync.Mutex
-	serial  int64
-	counter *hitcount.Counter
-	account *hitcount.Account
+	mu          sync.Mutex
+	serial      int64
+	hasReported bool
+	counter     *hitcount.Counter
+	account     *hitcount.Account
 }
 
 type orderWorld struct {
-	flaw   flaw
-	intent hostapi.Intent
-	counts *counts.Counts
-	hosts  map[string]*simHost
+	flaw      flaw
+	intent    hostapi.Intent
+	counts    *counts.Counts
+	hasShares bool
+	hosts     map[string]*simHost
 
 	mu   sync.Mutex
 	hits map[int]hostapi.CountRuling // by the rank of the pass
@@ -79,6 +80,7 @@ func (h *simHost) request(offers bool) hostapi.CountRequest {
 	}
 	h.serial++
 	r := hostapi.CountRequest{Breakpoint: 1, Serial: h.serial, Report: h.account.Report(), KnowsStall: true}
+	r.WantsShare = h.hasShares && (!h.hasReported || r.Report.Wanted > r.Report.Decided)
 	r.Watermark.Through = now.UnixNano()
 	for i := r.Report.Limit; i < uint64(len(h.passes)) && !h.passes[i].time.After(now); i++ {
 		p := h.passes[i]
@@ -98,15 +100,28 @@ func (h *simHost) request(offers bool) hostapi.CountRequest {
 func (h *simHost) serve(ctx context.Context, settling *sync.WaitGroup) {
 	for toldOfSome := false; ctx.Err() == nil; notify.Sleep(ctx, 10*time.Millisecond) {
 		h.awaitAgent(ctx)
-		isOwed, request := h.owesReport.Swap(false), h.request(true)
-		if !isOwed && len(request.Passes) == 0 && toldOfSome == (request.Watermark.Since != 0) {
+		isOwed := h.owesReport.Swap(false)
+		if h.isRecalled.Swap(false) {
+			h.account.GiveBack()
+			isOwed = true
+		}
+		request := h.request(true)
+		if !isOwed && !request.WantsShare && len(request.Passes) == 0 && toldOfSome == (request.Watermark.Since != 0) {
 			continue
 		}
 		reply, err := h.counts.Report(ctx, h.name, request, time.Now())
 		if toldOfSome = request.Watermark.Since != 0; err != nil {
 			return
 		}
-		h.account.Apply(reply.Spans)
+		h.mu.Lock()
+		h.hasReported = true
+		h.mu.Unlock()
+		if h.account.Apply(reply.Spans); h.account.Report().Limit > request.Report.Wanted && request.WantsShare {
+			settling.Go(func() {
+				_ = h.counts.AwaitRecall(ctx, request) // or the run ends
+				h.isRecalled.Store(true)
+			})
+		}
 		for _, p := range request.Passes {
 			if ruling := reply.Rulings[p.Record.ID]; ruling.Met {
 				settling.Go(func() { h.noteHit(ctx, h.passes[p.Record.Waits.Pass-1], ruling, p.Held) })
@@ -136,6 +151,7 @@ func (w *orderWorld) fleet() counts.Fleet {
 		Hosts: names, Memories: func() map[string]hitcount.Memory { return nil }, IsAlone: func() bool { return false },
 		Intent:    func(int) (hostapi.Intent, bool) { return w.intent, true },
 		AbsentFor: func(time.Duration) []string { return nil }, PresentFor: func(time.Duration) []string { return names() },
+		Sharers: func(int) int { return len(names()) },
 		MayPass: func(int) []string {
 			return slices.DeleteFunc(names(), func(string) bool { return w.flaw == asksNobody })
 		},
@@ -152,12 +168,17 @@ func (w *orderWorld) fleet() counts.Fleet {
 	}
 }
 
-// runOrder has three hosts pass a line under "% 3". With some seeds it is a stop's, and with some every fault is short.
+// runOrder has three hosts pass a line with a count. The seed says whether it is a stop's, how long faults last,
+// and whether the hit is so far off that hosts get shares.
 func runOrder(t *testing.T, seed uint64, planted flaw) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		random, db := rand.New(rand.NewPCG(seed, 1)), storetest.Open(t)
 		w := &orderWorld{flaw: planted, hosts: map[string]*simHost{}, hits: map[int]hostapi.CountRuling{}}
+		passes, due, gap := 16, 5, 400*time.Millisecond
 		w.intent.HitCondition, w.intent.Capture = "% 3", seed%2 == 0
+		if w.hasShares = seed/6%2 == 1; w.hasShares {
+			w.intent.HitCondition, passes, due, gap = "== 80", 120, 1, 10*time.Millisecond
+		}
 		w.counts = counts.New(db, hits.New(db, func(context.Context, bool) string { return "" }), w.fleet())
 		w.counts.Begin(1)
 		longest := []time.Duration{0, 2 * time.Second, 20 * time.Second}[seed/2%3]
@@ -168,8 +189,8 @@ func runOrder(t *testing.T, seed uint64, planted flaw) (err error) {
 			h.counter.Reset(h.epoch)
 			h.account, h.back, w.hosts[name] = hitcount.Open(h.counter, w.intent.HitTest()), h.awayFrom.Add(upTo(longest)), h
 		}
-		for rank := 1; rank <= passesInARun; rank++ {
-			at = at.Add(3*hitcount.Skew + upTo(400*time.Millisecond))
+		for rank := 1; rank <= passes; rank++ {
+			at = at.Add(3*hitcount.Skew + upTo(gap))
 			h := w.hosts[names[random.IntN(len(names))]]
 			h.passes = append(h.passes, simPass{rank, at, at.Add(upTo(longest) * time.Duration(random.IntN(4)/3))})
 		}
@@ -181,14 +202,14 @@ func runOrder(t *testing.T, seed uint64, planted flaw) (err error) {
 		}
 		running.Wait()
 		time.Sleep(2 * hitcount.AskTime) // for the last questions to end
-		// A thread waits for no answer, so a stop is sure to be certain only if no host is late.
-		err = w.referee(longest == 0 || w.intent.Capture && 2*longest < hitcount.AskTime)
+		// A thread waits for no answer, and a share for nothing, so they are sure to be certain only if no host is late.
+		err = w.referee(due, longest == 0 || w.intent.Capture && !w.hasShares && 2*longest < hitcount.AskTime)
 	})
 	return err
 }
 
-func (w *orderWorld) referee(mustBeCertain bool) error {
-	if len(w.hits) != passesInARun/3 {
+func (w *orderWorld) referee(due int, mustBeCertain bool) error {
+	if len(w.hits) != due {
 		return fmt.Errorf("the hits are %+v", w.hits)
 	}
 	for rank, hit := range w.hits {
