@@ -99,8 +99,8 @@ func (s *stop) describe(armed []*breakpoint) protocol.StoppedEventBody {
 		if state.Queued > 0 {
 			body.Description = fmt.Sprintf("Paused on breakpoint; %s queued", render.Count(state.Queued, "more hit"))
 		}
-		if hit.Warning != "" {
-			body.Description = "Paused on breakpoint, but " + hit.Warning
+		if doubts := strings.Trim(hit.Warning+"; "+hit.Doubt, "; "); doubts != "" {
+			body.Description = "Paused on breakpoint, but " + doubts
 		}
 		if i := slices.IndexFunc(armed, func(b *breakpoint) bool { return b.fleetID == hit.Breakpoint }); i >= 0 {
 			body.HitBreakpointIds = []int{armed[i].view.Id}
