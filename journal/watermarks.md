@@ -35,10 +35,14 @@ Giving every pass its place as it leaves its ring, and voiding those that fail t
 - A watermark taken at the end of a scan was up to 1 s old in the report that the scan caused. All rings are now read before any pass is dispatched.
 - The simulator in `fleetsim/passes` found two wrong hits with no mark that the hand-written tests had passed. Misses were counted without their records while another host's request waited, though that host had had more passes since.
   And a host's answer cleared a doubt before its earlier pass had been offered: 10 of 600 seeds showed that. 1,500 seeds then passed.
+- A host with a share was taken to be complete, so its passes past the share could be overtaken with no mark. The simulator showed that once it had shares, in 1 of 120 seeds. Any host whose watermark is short of a counted pass now counts as overtaken.
+- A model tester found three more. A failing request often stops waiting just before its ruling comes, and such a hit kept its first doubt though every host had answered. A host that offered one pass was not named for an earlier one that waited for a reader.
+  And a cleared count named no host that had yet to call.
 
 ## Cost
 
 A hit whose thread waits costs one question for each other host of its group, and one more call of its own host. Near a hit, hosts that have a request waiting are asked too. Neither was measured.
-A watermark is not stored, so a new leader does not know whose passes the last one counted ahead. Passes in shares still have no order.
+Watermarks are not stored. The count keeps only the time up to which it has gone ahead of any, so a new leader marks every host's hits from before then.
+Passes in shares have no times, so a hit that waited while they were reported is marked even if it is right.
 
 The lines are counted with [the log of passes](pass-log.md), which landed in the same commit.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"lull.example/lull/internal/agent/counts"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/pass"
 	"lull.example/lull/internal/api"
@@ -15,7 +16,7 @@ import (
 // One that counts, but follows passes that have yet to be tested, is deferred: it is copied, and then waits behind those.
 
 // How long a hit whose thread waited is kept back, for the hosts that were missing as it was numbered. The fleet stands during a stop's.
-const stopCertainty, otherCertainty = 250 * time.Millisecond, time.Second
+const stopCertainty, otherCertainty = 250 * time.Millisecond, counts.CertainTime
 
 const aheadOfOwnHost = "counted ahead of earlier passes on its own host, which waited for a reader"
 

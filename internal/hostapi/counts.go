@@ -74,8 +74,9 @@ type CountReply struct {
 type CountRuling struct {
 	Met    bool   `json:"met"`
 	Number uint64 `json:"number,omitempty"`
-	// Doubt names the hosts that were missing as a held pass was numbered.
-	Doubt string `json:"doubt,omitempty"`
+	// Doubt names the hosts that were missing as the pass was numbered. IsEarly says that it did not wait for them, so AwaitCertain may clear that.
+	Doubt   string `json:"doubt,omitempty"`
+	IsEarly bool   `json:"is_early,omitempty"`
 }
 
 // A CertainRequest asks after a hit whose ruling had a Doubt.

@@ -305,7 +305,7 @@ func (c *count) call(ctx context.Context, client *rpc.Client, request hostapi.Co
 	c.noteUnstored(request, reply) // before a ruling lets its hit into the log
 	c.mu.Lock()
 	for id, said := range reply.Rulings { // first, since the spans call these hits misses
-		c.rulings.put(id, ruling{said, reply.Unstored})
+		c.rulings.put(id, ruling{CountRuling: said, unstored: reply.Unstored})
 	}
 	c.mu.Unlock()
 	c.apply(request, reply.Spans)

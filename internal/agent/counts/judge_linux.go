@@ -119,7 +119,8 @@ func (c *count) verdictAt(place hitlog.Place) (hitcount.Verdict, uint64) {
 // A ruling is the coordinator's on one pass.
 type ruling struct {
 	hostapi.CountRuling
-	unstored bool
+	unstored   bool
+	isSettling bool // see settlesDoubt
 }
 
 func (c *count) rulingOn(id string) (ruling, bool) {
@@ -189,7 +190,12 @@ func (t *Table) JudgeStored(record *hostapi.HitRecord) bool {
 		record.GiveUpVerdict()
 		return true
 	}
+	waiting := *record
 	answer := c.decide(record)
+	if answer == pass.Yes && c.settlesDoubt(waiting) {
+		*record = waiting
+		return true
+	}
 	if answer == pass.Unknown {
 		c.offerUndecided(*record, false)
 	}

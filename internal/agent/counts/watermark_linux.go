@@ -137,6 +137,28 @@ func (t *Table) Place(record *hostapi.HitRecord, number func(*trap.Counter) uint
 	}
 }
 
+// CertainTime is how long a hit that was numbered early is kept back for AwaitCertain, unless the fleet stands meanwhile.
+const CertainTime = time.Second
+
+// settlesDoubt is for a pass whose thread stopped waiting just before its ruling came. It reports whether the pass must wait for AwaitCertain.
+func (c *count) settlesDoubt(record hostapi.HitRecord) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r, _ := c.rulings.get(record.ID)
+	if r.IsEarly && !r.isSettling {
+		r.isSettling, record.Doubt = true, r.Doubt
+		c.rulings.put(record.ID, r)
+		go func() {
+			c.table.AwaitCertain(context.Background(), &record, CertainTime)
+			c.mu.Lock()
+			c.rulings.put(record.ID, ruling{CountRuling: hostapi.CountRuling{Met: true, Number: r.Number, Doubt: record.Doubt}, unstored: r.unstored})
+			c.mu.Unlock()
+			c.table.changed.Broadcast()
+		}()
+	}
+	return r.IsEarly
+}
+
 // AwaitCertain gives the hosts that a held pass's Doubt names some time to answer, and then names those that are still missing.
 func (t *Table) AwaitCertain(ctx context.Context, record *hostapi.HitRecord, patience time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)

@@ -18,7 +18,7 @@ func (f *fleet) tell(host string, arrival, unoffered int64, r hitcount.Report, p
 	time.Sleep(time.Nanosecond) // for a new serial
 	request.Serial, request.Report, request.Passes, request.KnowsStall = time.Now().UnixNano(), r, passes, true
 	f.now.Store(max(f.now.Load(), arrival))
-	request.Watermark = hitcount.Watermark{Through: f.now.Load() * int64(time.Second), Since: unoffered * int64(time.Second)}
+	request.Watermark.Through, request.Watermark.Since = f.now.Load()*int64(time.Second), unoffered*int64(time.Second)
 	must.Get(f.Report(f.t.Context(), host, request, time.Unix(arrival, 0)))
 }
 

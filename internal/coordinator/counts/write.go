@@ -91,9 +91,8 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 		w.sharers = max(1, c.fleet.Sharers(n.breakpoint))
 	}
 	if slices.ContainsFunc(w.calls, func(c *call) bool { return c.Report.Wanted > c.Report.Limit }) {
-		if w.lost, w.steady = setOf(c.fleet.AbsentFor(hitcount.AskTime)), c.fleet.PresentFor(hitcount.AskTime); stands {
-			w.mayPass = c.fleet.MayPass(n.breakpoint)
-		}
+		w.mayPass, w.lost = c.fleet.MayPass(n.breakpoint), setOf(c.fleet.AbsentFor(hitcount.AskTime))
+		w.steady = c.fleet.PresentFor(hitcount.AskTime)
 		for _, heard := range w.calls {
 			delete(w.lost, heard.host)
 		}
@@ -288,7 +287,7 @@ func (w *write) note(c *call) {
 		number, isHit := w.numberOf(p.Record.ID)
 		switch {
 		case isHit: // the last answer was lost
-			c.reply.Rulings[p.Record.ID] = hostapi.CountRuling{Met: true, Number: number, Doubt: w.promised[p.Record.ID].Record.Doubt}
+			c.reply.Rulings[p.Record.ID] = w.rulingAgain(p.Record.ID, number)
 		case p.Met && w.book.Admit():
 			w.list(c, p, uint64(p.Record.Pass), "")
 		case p.Met:
@@ -319,10 +318,16 @@ func (w *write) numberOf(id string) (number uint64, isHit bool) {
 	return hitlog.NumberOf(w.tx, id)
 }
 
+// rulingAgain is for a pass that is a hit already. One that is listed has its doubt there.
+func (w *write) rulingAgain(id string, number uint64) hostapi.CountRuling {
+	doubt := w.promised[id].Record.Doubt
+	return hostapi.CountRuling{Met: true, Number: number, Doubt: doubt, IsEarly: doubt != ""}
+}
+
 func (w *write) list(c *call, p hostapi.WaitingPass, number uint64, doubt string) {
 	record, place := p.Record, p.Record.Waits.Pass
 	record.Judgement, record.Doubt = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(number)}, cmp.Or(doubt, record.Doubt)
-	c.reply.Rulings[record.ID] = hostapi.CountRuling{Met: true, Number: number, Doubt: record.Doubt}
+	c.reply.Rulings[record.ID] = hostapi.CountRuling{Met: true, Number: number, Doubt: record.Doubt, IsEarly: p.Held && record.Doubt != ""}
 	promised := promise{c.host, c.Report.Epoch, place, record, time.Now()}
 	if p.Held {
 		w.promised[record.ID] = promised
@@ -396,7 +401,7 @@ func (w *write) numberInTurn() {
 func (w *write) number(c *call, p hostapi.WaitingPass, s hitcount.Standing) bool {
 	id, epoch, place, at := p.Record.ID, c.Report.Epoch, p.Record.Waits.Pass, p.Record.Time.UnixNano()
 	if number, isHit := w.numberOf(id); isHit { // a copy of its disk may have offered it since this call came
-		c.reply.Rulings[id] = hostapi.CountRuling{Met: true, Number: number, Doubt: w.promised[id].Record.Doubt}
+		c.reply.Rulings[id] = w.rulingAgain(id, number)
 		w.book.Void(epoch, place)
 		return true
 	}

@@ -45,6 +45,9 @@ func (p *Printer) State(s api.FleetState) {
 		if h.Warning != "" {
 			p.Warnf("Note: %s.", h.Warning)
 		}
+		if h.Doubt != "" && h.Kind != api.HitStep {
+			p.Warnf("Note: it was %s.", h.Doubt)
+		}
 		if h.Kind == api.HitStep && h.Note != "" {
 			p.Warnf("Note: %s.", h.Note)
 		}

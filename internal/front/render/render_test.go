@@ -23,6 +23,13 @@ func TestPassesThatWereGivenUpBlameNoCondition(t *testing.T) {
 	}
 }
 
+func TestAStopShowsItsDoubt(t *testing.T) {
+	stop := api.FleetState{State: api.Paused, Hit: &api.Hit{Kind: api.HitStop, Doubt: "counted ahead of any earlier passes on host h2"}}
+	if got := text(func(p *Printer) { p.State(stop) }); !strings.Contains(got, "on host h2") {
+		t.Errorf("it says %q", got)
+	}
+}
+
 func TestStack(t *testing.T) {
 	frame := func(hop int, process string, goroutine int64, function string) api.Frame {
 		return api.Frame{
