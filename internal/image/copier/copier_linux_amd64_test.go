@@ -10,10 +10,12 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -27,6 +29,18 @@ type subject struct {
 	*Process
 	thread image.Thread
 	roots  image.Roots
+	clock  image.Range // the kernel's [vvar], which every process maps, and which changes while it is stopped
+}
+
+func kernelClock(pid int) (clock image.Range) {
+	for line := range strings.Lines(string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))))) {
+		if strings.HasSuffix(line, "[vvar]\n") {
+			var end uint64
+			must.Get(fmt.Sscanf(line, "%x-%x", &clock.Addr, &end))
+			clock.Size = end - clock.Addr
+		}
+	}
+	return clock
 }
 
 func startSubject(t testing.TB, sessions int) *subject {
@@ -45,7 +59,7 @@ func stopOnceReady(t testing.TB, child *exec.Cmd, started func(output io.Reader)
 	pid := child.Process.Pid
 	must.Succeed(t, child.Process.Signal(syscall.SIGSTOP))
 	must.Get(syscall.Wait4(pid, nil, syscall.WUNTRACED, nil))
-	x := &subject{Process: must.Get(Open(pid, must.Get(target.Open(pid, 1, nil, nil))))}
+	x := &subject{Process: must.Get(Open(pid, must.Get(target.Open(pid, 1, nil, nil)))), clock: kernelClock(pid)}
 	t.Cleanup(x.mem.Close)
 
 	c := must.Get(x.begin(x.readLive, Options{}, sharedAtHit))
@@ -79,7 +93,11 @@ func (x *subject) agrees(t testing.TB, m *image.Image) {
 	for _, r := range m.Memory.Ranges {
 		got, want := make([]byte, r.Size), make([]byte, r.Size)
 		must.Get(m.Memory.ReadAt(got, int64(r.Addr)))
-		if _, err := x.mem.ReadAt(want, int64(r.Addr)); err != nil || !bytes.Equal(got, want) {
+		_, err := x.mem.ReadAt(want, int64(r.Addr))
+		for addr := max(r.Addr, x.clock.Addr); addr < min(r.End(), x.clock.End()); addr++ {
+			want[addr-r.Addr] = got[addr-r.Addr] // a damaged pointer can lead there, and no second read can check it
+		}
+		if err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("the image's %d bytes at %#x are not the process's (%v)", r.Size, r.Addr, err)
 		}
 	}
