@@ -42,3 +42,12 @@ No speed was measured. A ticket with no groups costs one comparison in the guard
 - **`name: word` in prose is left alone,** unless it begins a later line as a header does. Go's errors are written that way, as in "jwt: the token has expired".
 - **Two masked values look equal,** so `steps --changes` would have said that a token never changed. It refuses instead.
 - **A coding agent is known by its session's id,** since a call's head is a fixed array. An agent with a shell can leave that out, which is one more reason why masks are no boundary.
+
+## What a model tester found
+
+| Found | Cause, and fix |
+|---|---|
+| A context's value showed once the context was expanded | Its name is in a sibling field, `key`. A `Name` or `Key` now marks the `Value` beside it. |
+| `stepout` showed a result named `token` | Results were only numbered. They now carry their names. |
+| `status` named a line in a closed group | A failed step's notice has its destination. A ticket with groups gets the notice with no reason. |
+| A step at the end of a handler lost the stop, if the caller was closed | It was failed, as for a lost host. It now ends where it is, as with no caller. |

@@ -252,7 +252,10 @@ func TestBreakpointsAndStepsStayInATicketsGroups(t *testing.T) {
 		t.Errorf("a step at a call to back ended in %s", hit.Group)
 	}
 	c.user.Do("stepout") // to the function that gRPC called
-	c.user.Refused("a step into the caller front is not allowed", "stepout")
+	if hit := rig.Ask[api.FleetState](c.user, "stepout").Hit; hit.Group != "middle" || !strings.Contains(hit.Note, "a step into the caller front is not allowed") {
+		t.Errorf("a step out of the handler ended in %s, with the note %q", hit.Group, hit.Note)
+	}
+	c.user.Do("stack")
 	c.user.Finish()
 	wait()
 
@@ -262,13 +265,28 @@ func TestBreakpointsAndStepsStayInATicketsGroups(t *testing.T) {
 		t.Errorf("a record of middle has the steps %+v", steps)
 	}
 
+	theirs := c.snapshot(c.Admin, "middle", "middle-call", "--record", "3", "--into").ID
+	if changes := rig.Ask[api.StepList](c.user, "steps", "--hit", theirs, "--changes", "grams.Value"); len(changes.Steps) != 1 {
+		t.Errorf("in a record that goes on into back, the changes are %+v", changes)
+	}
+
+	c.Admin.Do("break", "middle", tillLine("tax"), "--times", "1")
+	wait = c.buy("")
+	c.Admin.Wait()
+	c.Admin.Refused("main.weigh", "until", "back", "main.weigh")
+	if notice := rig.Ask[api.Status](c.user, "status").Notice; notice != api.StepFailed {
+		t.Errorf("after a colleague's step to another group has failed, the notice is %q", notice)
+	}
+	c.Admin.Finish()
+	wait()
+
 	// A colleague's private step in the caller is of no use to the user, whose own copy has no such process.
 	own := rig.Ask[api.CopyStep](c.user, "stepout", "--hit", c.snapshot(c.user, "middle", "tax", "--snapshot").ID).Hit.ID
-	if hit := rig.Ask[api.CopyStep](c.user, "stepout", "--hit", own).Hit; hit.Group != "middle" || !strings.Contains(hit.Note, "a step in process front is not allowed") {
+	if hit := rig.Ask[api.CopyStep](c.user, "stepout", "--hit", own).Hit; hit.Group != "middle" || !strings.Contains(hit.Note, "leaves out the group of its caller front") {
 		t.Errorf("a private step out of the handler ended in %s, with the note %q", hit.Group, hit.Note)
 	}
 	if out := rig.Ask[api.CopyStep](c.Admin, "stepout", "--hit", own); out.Hit.Group == "front" { // unless the caller was on a core
-		c.user.Refused("a step in process front is not allowed", "stack", "--hit", out.Hit.ID)
+		c.user.Refused("a step that leads through front is not allowed", "stack", "--hit", out.Hit.ID)
 	}
 	both := c.inviteTo("bo", "middle,front,"+strings.Repeat("x", 16_000)) // near the longest list
 	both.Do("save", "--hit", c.snapshot(both, "middle", "tax", "--snapshot").ID, filepath.Join(c.Dir, "saved.lull"))

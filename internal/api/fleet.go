@@ -29,10 +29,23 @@ type FleetState struct {
 	Stopping bool `json:"stopping,omitempty"`
 	// Notice says why the last pause or step ended, if nobody asked for that.
 	Notice string `json:"notice,omitempty"`
+	// NoticeIsOfStep says that Notice is why a step failed, which may name a place in any group's code.
+	NoticeIsOfStep bool `json:"-"`
 	// Yielded is the id of the last stop that was kept as a snapshot because its user was idle while others waited.
 	Yielded string `json:"yielded,omitempty"`
 	// Kept, in the reply to a Continue that keeps its stop, is the hit of the snapshot.
 	Kept *Hit `json:"kept,omitempty"`
+}
+
+// StepFailed begins the notice of a step that has failed.
+const StepFailed = "a step did not finish"
+
+// NoticeFor returns the notice as the holder of some groups sees it.
+func (s FleetState) NoticeFor(groups Groups) string {
+	if groups != "" && s.NoticeIsOfStep {
+		return StepFailed
+	}
+	return s.Notice
 }
 
 // PausedBy is why a step or a record has ended, if a user's pause ended it.

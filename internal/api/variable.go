@@ -10,6 +10,8 @@ type Variable struct {
 	Argument    bool `json:"argument,omitempty"`
 	// Inferred is set if the value was worked out from optimised code that lull build did not keep. It is then rarely wrong.
 	Inferred bool `json:"inferred,omitempty"`
+	// Result, in what a function has returned, is the result's own name. With none it is the function's, unless the result is an error.
+	Result string `json:"result,omitempty"`
 	// Masked says that some text in it or its children is hidden as a credential.
 	Masked bool `json:"masked,omitempty"`
 	// Basis says how it is known. It is set only at a private step.

@@ -17,6 +17,8 @@ type Position struct {
 	Members []Subject `json:"members"`
 	First   uint64    `json:"first"`
 	In      uint64    `json:"in,omitempty"`
+	// LeftOut are the snapshot's other processes, whose groups the user's ticket leaves out.
+	LeftOut []api.Process `json:"left_out,omitempty"`
 	// User is whose turn the work takes.
 	User string `json:"user"`
 }

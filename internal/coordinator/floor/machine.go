@@ -32,26 +32,27 @@ var (
 type Machine struct {
 	holdLimit time.Duration
 
-	pause     uint32 // the pause that is held, or 0
-	stopped   bool   // every host has confirmed it
-	holds     []hold // the first owns the stop
-	current   *Hit
-	queue     []*Hit
-	jobs      []*job
-	lastJob   uint64
-	step      *step // a user's, or nil
-	notice    string
-	yielded   string   // the last hit whose stop was kept because its user was idle
-	refused   []string // the users who were refused something in this pause, because another held it
-	version   uint64
-	stop      uint64
-	sets      uint64
-	steps     uint64                 // the number of the last
-	moves     uint64                 // grows whenever a process may have run
-	lastTurn  map[string]uint64      // the stop at which each user's hit was last shown
-	rulings   map[string]uint32      // the pause in which each recent hit was queued
-	withdrawn map[hostapi.Start]bool // recent threads whose announcements must be refused, should they come late
-	unclaimed uint32                 // the last pause that was seen with no hold
+	pause      uint32 // the pause that is held, or 0
+	stopped    bool   // every host has confirmed it
+	holds      []hold // the first owns the stop
+	current    *Hit
+	queue      []*Hit
+	jobs       []*job
+	lastJob    uint64
+	step       *step // a user's, or nil
+	notice     string
+	stepNotice string   // the last notice of a failed step
+	yielded    string   // the last hit whose stop was kept because its user was idle
+	refused    []string // the users who were refused something in this pause, because another held it
+	version    uint64
+	stop       uint64
+	sets       uint64
+	steps      uint64                 // the number of the last
+	moves      uint64                 // grows whenever a process may have run
+	lastTurn   map[string]uint64      // the stop at which each user's hit was last shown
+	rulings    map[string]uint32      // the pause in which each recent hit was queued
+	withdrawn  map[hostapi.Start]bool // recent threads whose announcements must be refused, should they come late
+	unclaimed  uint32                 // the last pause that was seen with no hold
 
 	beforeLapse lapseRescue
 	noticeLasts bool                 // the notice is of a hold that was taken away, which a colleague's continue must not erase
@@ -74,6 +75,7 @@ func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
 // State is what everyone is shown.
 func (m *Machine) State() api.FleetState {
 	state := api.FleetState{Version: m.version, State: api.Running, Stop: m.stop, Sets: m.sets, Notice: m.notice, Yielded: m.yielded}
+	state.NoticeIsOfStep = m.notice != "" && m.notice == m.stepNotice
 	if !m.isHeld() {
 		state.Stopping = m.current != nil || len(m.queue) > 0
 		return state

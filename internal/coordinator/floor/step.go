@@ -252,7 +252,8 @@ func (m *Machine) failStep(id uint64, why string) {
 	if m.step.running {
 		why += "; the fleet is running"
 	}
-	m.current, m.notice = nil, "a step did not finish: "+why
+	m.stepNotice = api.StepFailed + ": " + why
+	m.current, m.notice = nil, m.stepNotice
 	m.stop++
 	m.version++
 	m.endStep(StepEnded{Failure: why})

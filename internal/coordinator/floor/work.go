@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -41,6 +42,8 @@ type Step struct {
 	Hosts   sync.Map        // for the crew: those that must hear of its end
 	Marking sync.Map        // for the crew: the incarnations of the processes whose calls it follows
 	Entered sync.Map        // for the crew: the token.Via of each of its calls that has reached a process with hooks, by link
+	// ClosedCaller, for the crew, names a caller that the step has not returned to, since that is not Within its groups.
+	ClosedCaller atomic.Pointer[string]
 
 	cancel context.CancelFunc
 	ended  StepEnded

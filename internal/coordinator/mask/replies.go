@@ -93,7 +93,9 @@ func each[Item any](items []Item, mask func(Item) Item) []Item {
 	return items
 }
 
-func (m masker) variable(v api.Variable) api.Variable { return m.value(v, m.mark(v.Name)) }
+func (m masker) variable(v api.Variable) api.Variable {
+	return m.value(v, m.mark(v.Name) || m.mark(v.Result))
+}
 
 // value masks a variable, and all of its text if its own name is marked, or one above it.
 func (m masker) value(v api.Variable, isMarked bool) api.Variable {
@@ -105,8 +107,9 @@ func (m masker) value(v api.Variable, isMarked bool) api.Variable {
 		v.Value = api.Masked
 	}
 	v.Masked = v.Value != before
+	hasMarkedKey := slices.ContainsFunc(v.Children, func(child api.Variable) bool { return isPairsKey(child.Name) && m.mark(child.Dynamic+" "+child.Value) })
 	v.Children = each(v.Children, func(child api.Variable) api.Variable {
-		child = m.value(child, isMarked || m.mark(child.Name))
+		child = m.value(child, isMarked || m.mark(child.Name) || hasMarkedKey && isPairsValue(child.Name))
 		if name := m.line(child.Name, isMarked); name != child.Name { // a map's key, which is in the expressions too
 			child = withoutExprs(child)
 			child.Name, child.Masked = name, true
@@ -147,12 +150,20 @@ func (m masker) raw(v api.RawValue, isMarked bool) api.RawValue {
 		}
 	}
 	parts := slices.Clone(v.Parts)
+	isMarkedPair := slices.ContainsFunc(v.Parts, func(part api.RawValue) bool { return isPairsKey(part.Name) && m.marksKey(part) })
 	for i, part := range v.Parts {
-		hasMarkedKey := v.Kind == reflect.Map && i%2 == 1 && m.mark(string(v.Parts[i-1].Text))
+		hasMarkedKey := v.Kind == reflect.Map && i%2 == 1 && m.marksKey(v.Parts[i-1]) || isMarkedPair && isPairsValue(part.Name)
 		parts[i] = m.raw(part, isMarked || hasMarkedKey)
 	}
 	v.Parts = parts
 	return v
+}
+
+func (m masker) marksKey(key api.RawValue) bool {
+	if key.Kind == reflect.Interface && len(key.Parts) > 0 {
+		return m.mark(key.Parts[0].Type + " " + string(key.Parts[0].Text))
+	}
+	return m.mark(string(key.Text))
 }
 
 func (m masker) hit(hit api.Hit) api.Hit {

@@ -1,6 +1,7 @@
 package mask
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -51,6 +52,14 @@ func (w Words) mark(name string) bool {
 	return false
 }
 
+// A pair is a struct in which one field names another, as in a context's {key, val} or a header's {Name, Value}.
+func isPairsKey(field string) bool   { return isOneOf(field, "key", "name") }
+func isPairsValue(field string) bool { return isOneOf(field, "val", "value", "values") }
+
+func isOneOf(field string, names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(strings.Trim(field, `"`), name) })
+}
+
 var (
 	// bytesList matches the start of a list of numbers that may be a key's bytes.
 	bytesList = lazy.Regexp(`^\[\d+(,\d+){3,}`)
@@ -64,6 +73,7 @@ func (w Words) line(line string, isMarked bool) string {
 	var out strings.Builder
 	const none = -1
 	depth, markedDepth, name := 0, none, ""
+	pairDepth, fromKey := none, "" // of the last pair, and the line from its key on
 	for rest := line; rest != ""; {
 		hides := isMarked || markedDepth != none
 		piece := rest[:1]
@@ -92,8 +102,17 @@ func (w Words) line(line string, isMarked bool) string {
 			if depth = max(0, depth-1); depth < markedDepth {
 				markedDepth = none
 			}
+			if depth < pairDepth {
+				pairDepth = none
+			}
 		case c == ':' && !hides && w.mark(name):
 			markedDepth = depth
+		case c == ':' && isPairsKey(name):
+			pairDepth, fromKey = depth, rest
+		case c == ':' && !hides && depth == pairDepth && isPairsValue(name):
+			if pairDepth = none; w.mark(fromKey[:len(fromKey)-len(rest)]) {
+				markedDepth = depth
+			}
 		case c == ',' && depth == markedDepth, c == '\n':
 			markedDepth, name = none, ""
 		case c != ' ':

@@ -112,7 +112,7 @@ func (c *Service) Pause(ctx context.Context, request api.PauseRequest) (api.Flee
 		return api.FleetState{}, err
 	}
 	if !c.Floor.AwaitStop(ctx, granted.Pause) {
-		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped: %s", cmp.Or(c.Floor.State().Notice, "someone resumed it"))
+		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped: %s", cmp.Or(c.Floor.State().NoticeFor(access.GroupsOf(ctx)), "someone resumed it"))
 	}
 	return c.shown(c.Floor.AwaitStill(ctx)), ctx.Err()
 }

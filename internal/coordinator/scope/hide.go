@@ -109,7 +109,7 @@ func breakpoints(groups api.Groups, list api.BreakpointList) api.BreakpointList 
 }
 
 func state(groups api.Groups, state api.FleetState) api.FleetState {
-	state.Hit, state.Kept = hitAt(groups, state.Hit), hitAt(groups, state.Kept)
+	state.Hit, state.Kept, state.Notice = hitAt(groups, state.Hit), hitAt(groups, state.Kept), state.NoticeFor(groups)
 	return state
 }
 

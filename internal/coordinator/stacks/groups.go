@@ -68,10 +68,10 @@ func (c *Service) processesOf(ctx context.Context, request api.GoroutinesRequest
 		process := in.Find(in.Moment.Incarnation)
 		return in, []api.Process{process}, access.CheckProcess(ctx, process.Name, process.Group)
 	}
-	if hit, _ := c.liveHit(request.Hit); hit != nil {
-		return in, []api.Process{in.Find(hit.At.Incarnation)}, cmp.Or(access.CheckProcess(ctx, hit.Process, hit.Group), c.needPause())
+	if hit, _ := c.liveHit(ctx, request.Hit); hit != nil {
+		return in, []api.Process{in.Find(hit.At.Incarnation)}, cmp.Or(access.CheckProcess(ctx, hit.Process, hit.Group), c.needPause(ctx))
 	}
-	return in, nil, cmp.Or(c.needPause(), rpc.Errorf(rpc.Invalid, "there is no current hit; name a process or a group"))
+	return in, nil, cmp.Or(c.needPause(ctx), rpc.Errorf(rpc.Invalid, "there is no current hit; name a process or a group"))
 }
 
 // KeptFlights returns the requests in each process of a snapshot. It leaves out a process whose records cannot be read.

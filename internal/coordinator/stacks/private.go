@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
@@ -59,8 +60,11 @@ func (c *Service) StepCopy(ctx context.Context, request api.CopyStepRequest) (ap
 		}
 	}
 	step, err := s.askCopy(ctx, s.path, ask)
+	if err != nil && request.Kind == api.StepRemote {
+		err = s.mayNeedLeftOut(err)
+	}
 	if err != nil {
-		return api.CopyStep{}, s.explainNarrowed(err)
+		return api.CopyStep{}, err
 	}
 	_, _ = c.positions.Get(s.positionKey(step.Path), func() (readerapi.CopyStep, error) { return placeOf(step), nil }) // only another call's asking can fail
 	step.Hit = s.hitAt(step)
@@ -91,7 +95,7 @@ func (c *Service) privateScene(ctx context.Context, id string) (Scene, error) {
 		return placeOf(step), err
 	})
 	if err != nil {
-		return c.liveScene(), s.explainNarrowed(err)
+		return c.liveScene(), s.mayNeedLeftOut(err)
 	}
 	moment := *s.Moment
 	moment.Hit, moment.Incarnation, moment.Thread, moment.Callers = s.hitAt(step), step.In, target.Thread{Hit: trap.Hit{Seq: 1}}, nil
@@ -106,21 +110,26 @@ func (s *Scene) narrow(ctx context.Context) error {
 	return access.CheckProcess(ctx, first.Name, first.Group)
 }
 
-// withLeftOut adds to the reason why a step went no further that its copy lacks some of the snapshot's processes, if it does.
-func (s Scene) withLeftOut(why string) string {
+// leftOut returns the snapshot's processes that the scene's copy lacks.
+func (s Scene) leftOut() (processes []api.Process) {
 	for _, member := range s.first().Members {
-		if why != "" && member.Gap == "" && !s.groups.Allow(member.Process.Group) {
-			return fmt.Sprintf("%s (%v)", why, s.groups.Refuse("a step in process "+member.Process.Name))
+		if member.Gap == "" && !s.groups.Allow(member.Process.Group) {
+			processes = append(processes, member.Process)
 		}
 	}
-	return why
+	return processes
 }
 
-func (s Scene) explainNarrowed(err error) error {
-	if s.groups == "" {
+// mayNeedLeftOut adds to a failure that its cause may be a process which the copy lacks, if there is one.
+func (s Scene) mayNeedLeftOut(err error) error {
+	var names []string
+	for _, process := range s.leftOut() {
+		names = append(names, process.Name)
+	}
+	if names == nil || rpc.CodeOf(err) == rpc.Unavailable {
 		return err
 	}
-	return rpc.Errorf(rpc.CodeOf(err), "%s", s.withLeftOut(err.Error()))
+	return rpc.Errorf(rpc.CodeOf(err), "%v. If that is not the cause: %v", s.groups.Refuse("a step that leads through "+strings.Join(names, " or ")), err)
 }
 
 // first returns the snapshot's own moment.
@@ -138,7 +147,7 @@ func (s Scene) hitAt(step readerapi.CopyStep) api.Hit {
 	hit.ID, hit.Kind = api.WithPath(first.ID, step.Path), api.HitStep
 	hit.Process, hit.Group, hit.Host = in.Name, in.Group, in.Host
 	hit.Breakpoint, hit.Owner, hit.Time, hit.Trace = first.Breakpoint, first.Owner, first.Time, first.Trace
-	if hit.Note = s.withLeftOut(hit.Note); step.Path == "" {
+	if step.Path == "" {
 		hit.Kind = first.Kind
 	}
 	return hit
@@ -176,7 +185,7 @@ func (s Scene) firstBuild() target.BuildID {
 // position says where each of the snapshot's processes is now.
 func (s Scene) position(user, path string) readerapi.Position {
 	first := s.first()
-	at := readerapi.Position{Snapshot: s.snapshotKey(), Path: path, First: first.Incarnation, In: s.Moment.Incarnation, User: user}
+	at := readerapi.Position{Snapshot: s.snapshotKey(), Path: path, First: first.Incarnation, In: s.Moment.Incarnation, User: user, LeftOut: s.leftOut()}
 	for _, member := range first.Members {
 		incarnation := member.Process.Incarnation
 		if member.Gap != "" || !s.groups.Allow(member.Process.Group) {

@@ -25,14 +25,14 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-func (c *Service) needPause() error {
+func (c *Service) needPause(ctx context.Context) error {
 	state := c.Floor.State()
 	if state.State == api.Paused {
 		return nil
 	}
 	const advice = "wait for a hit (`lull wait`), stop it (`lull pause`), or read an earlier hit with --hit"
 	if state.Notice != "" {
-		return rpc.Errorf(rpc.Conflict, "the fleet is running (%s); %s", state.Notice, advice)
+		return rpc.Errorf(rpc.Conflict, "the fleet is running (%s); %s", state.NoticeFor(access.GroupsOf(ctx)), advice)
 	}
 	return rpc.Errorf(rpc.Conflict, "the fleet is running; %s", advice)
 }
@@ -209,18 +209,18 @@ func (s Scene) processNames() (names []string) {
 
 // pick returns the process with a name, or else the members of a group, as far as the caller may read them.
 func (s Scene) pick(ctx context.Context, name, group string) ([]api.Process, error) {
-	picked, err := s.pickAll(name, group)
+	picked, err := s.pickAll(ctx, name, group)
 	picked, refusal := access.Narrow(ctx, picked, func(p api.Process) api.Process { return p })
 	return picked, cmp.Or(err, refusal)
 }
 
-func (s Scene) pickAll(name, group string) (picked []api.Process, err error) {
+func (s Scene) pickAll(ctx context.Context, name, group string) (picked []api.Process, err error) {
 	if s.Kept == nil {
 		residents, err := s.Hosts.Pick(name, group)
 		for _, resident := range residents {
 			picked = append(picked, resident.Process)
 		}
-		return picked, cmp.Or(err, s.needPause())
+		return picked, cmp.Or(err, s.needPause(ctx))
 	}
 	for _, m := range s.Moment.Members {
 		if m.Gap == "" && (m.Process.Name == name || name == "" && (m.Process.Group == group || group == api.AnyGroup)) {

@@ -113,7 +113,7 @@ func (c *Service) findStack(ctx context.Context, request api.StackRequest) (r re
 		}
 		return r, err
 	}
-	hit, err := c.liveHit(request.Hit)
+	hit, err := c.liveHit(ctx, request.Hit)
 	if err != nil {
 		return r, err
 	}
@@ -144,14 +144,14 @@ func (c *Service) allLive(frames []api.Frame) bool {
 }
 
 // liveHit returns the parked hit with an id, which is nil if it has moved on. No id means the current hit.
-func (c *Service) liveHit(id string) (*Stop, error) {
+func (c *Service) liveHit(ctx context.Context, id string) (*Stop, error) {
 	if id != "" {
 		return c.parked(id), nil
 	}
 	if current, _ := c.parkedHits(); current != nil {
 		return current, nil
 	}
-	return nil, cmp.Or(c.needPause(), rpc.Errorf(rpc.Conflict, "the fleet was paused by hand, so there is no current hit; pick a goroutine (`lull goroutines`) with --process and --goroutine"))
+	return nil, cmp.Or(c.needPause(ctx), rpc.Errorf(rpc.Conflict, "the fleet was paused by hand, so there is no current hit; pick a goroutine (`lull goroutines`) with --process and --goroutine"))
 }
 
 // processIn returns a process of the paused fleet or of a hit's snapshot, and a stack there with no frames yet.

@@ -247,6 +247,9 @@ func (c *Service) endPassedOver(entering *floor.Step) {
 func (c *Service) arrive(s *floor.Step, id uint64, at hostapi.Announcement) uint32 {
 	if s != nil {
 		at.Hit.Breakpoint, at.Hit.Owner = s.From.Breakpoint, s.From.Owner
+		if caller := s.ClosedCaller.Load(); caller != nil && !s.IsRecorded() { // a record ends at the note as it is
+			at.Hit.Note = strings.TrimPrefix(at.Hit.Note+"; "+s.Within.Refuse("a step into the caller "+*caller).Error(), "; ")
+		}
 	}
 	hit := stacks.NewStoppedHit(at.Hit.Hit, at.At)
 	hit.Step = id
@@ -284,7 +287,7 @@ func (c *Service) returnToCaller(ctx context.Context, s *floor.Step, link token.
 	for i := 0; i < maxProxies && !link.IsZero(); i++ {
 		caller := c.Hosts.Find(uint64(link.Incarnation))
 		if caller.Link != nil && caller.Build != "" && !s.Within.Allow(caller.Group) {
-			c.Floor.Tell(floor.FailStep{Step: s.Step, Why: s.Within.Refuse("a step into the caller " + caller.Name).Error(), Stop: true})
+			s.ClosedCaller.Store(&caller.Name) // it ends where it is, as with no caller
 			return false
 		}
 		involve(s, caller.Link)

@@ -18,6 +18,11 @@ func StepsOf(ctx context.Context, c *rpc.Client, hit, expr string) (api.StepList
 	if err != nil || expr == "" {
 		return all, err
 	}
+	if isHidden := func(step api.Hit) bool { return step.NotAllowed }; slices.ContainsFunc(all.Steps, isHidden) {
+		if all.Steps = slices.DeleteFunc(all.Steps, isHidden); len(all.Steps) == 0 {
+			return api.StepList{}, errors.New("all of its steps are in groups that your ticket leaves out")
+		}
+	}
 	readings, err := readAtSteps(ctx, c, all.Steps, expr)
 	if err != nil {
 		return api.StepList{}, err

@@ -44,7 +44,11 @@ func (p *Printer) Steps(list api.StepList, selected string) {
 		if step.ID == selected {
 			number += " *"
 		}
-		rows = append(rows, []string{number, step.ID, step.Process, Position(step.File, step.Line), Function(step.Function)})
+		location, function := Position(step.File, step.Line), Function(step.Function)
+		if step.NotAllowed {
+			location, function = api.NotAllowed, ""
+		}
+		rows = append(rows, []string{number, step.ID, step.Process, location, function})
 	}
 	if list.Values != nil { // so the steps are not consecutive
 		heading = append(heading[1:], "VALUE")

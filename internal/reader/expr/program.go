@@ -64,6 +64,8 @@ type Function struct {
 	Params, Results []godwarf.Type
 	// MayLackResults says that it has a range-over-func loop. The DWARF leaves out unnamed results that such a loop returns.
 	MayLackResults bool
+	// ResultNames has one for each result. The compiler calls one with no name ~rN.
+	ResultNames []string
 }
 
 // A Capture is a variable in a function value. If it is shared, the value has only its address.

@@ -199,7 +199,7 @@ func signatureOf(fn *symbols.Func) *expr.Function {
 			return &expr.Function{}
 		}
 		if child.Val(dwarf.AttrVarParam) == true {
-			found.Results = append(found.Results, typ)
+			found.Results, found.ResultNames = append(found.Results, typ), append(found.ResultNames, name)
 		} else {
 			found.Params = append(found.Params, typ)
 		}

@@ -57,6 +57,9 @@ func (st *still) returned(r step.Return) (list []api.Variable) {
 			described.Value += typeUnknown
 		}
 		described.Name, described.Basis = fmt.Sprint("~r", i), judge(described)
+		if described.Result = signature.ResultNames[i]; strings.HasPrefix(described.Result, "~") && described.Type != "error" {
+			described.Result = r.Callee.Name[strings.LastIndexByte(r.Callee.Name, '.')+1:]
+		}
 		list = append(list, described)
 	}
 	return list

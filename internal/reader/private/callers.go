@@ -39,11 +39,14 @@ func (r *runner) goUp(then func(*runner) (*position, error)) (to *position, err 
 		return nil, err
 	}
 	caller, isKept := r.processNamed(uint64(r.caller.Incarnation))
+	leftOut := slices.IndexFunc(r.LeftOut, func(p api.Process) bool { return p.Incarnation == uint64(r.caller.Incarnation) })
 	switch {
 	case !r.isServed():
 		return nil, cannotGoOn(r.whyIdle(0))
 	case r.caller.IsZero():
 		return nil, cutOff("the request has ended, and no caller of it is known")
+	case leftOut >= 0:
+		return nil, cutOff("the handler has returned, and your ticket leaves out the group of its caller " + r.LeftOut[leftOut].Name)
 	case !isKept:
 		return nil, cutOff("the handler has returned, and its caller is not in the snapshot")
 	case r.isForwarded:

@@ -21,6 +21,8 @@ type Request struct {
 	// Processes are those that it has, and First is the incarnation of the one that hit.
 	Processes []api.Process
 	First     uint64
+	// LeftOut are its other processes, which the user may not step in.
+	LeftOut []api.Process
 	// Hit is the one that the snapshot is of.
 	Hit trap.Hit
 	// Read lends one of them.
