@@ -42,11 +42,23 @@ func (a *admitHost) hasClock() bool {
 	return a.clockSet.Load()
 }
 
+func (a *admitHost) isOnFleetTime() bool {
+	return a.hasClock() || slices.ContainsFunc(a.members.Living(), func(m *members.Member) bool { return !m.Severed })
+}
+
+// knownTimeAt is fleetTimeAt, or 0 before the host has the fleet's clock. After a reboot its own is ahead by the fleet's whole lag.
+func (a *admitHost) knownTimeAt(real int64) int64 {
+	if !a.isOnFleetTime() {
+		return 0
+	}
+	return min(a.fleetTimeAt(real), a.fleetNow().UnixNano()) // the clock may have been set since
+}
+
 func (a *admitHost) Clock() (now hostapi.Time, isFleets bool) {
 	curve, real := a.page.Curve(), a.page.Real()
 	fleet, held := a.page.Now()
 	changes := slices.ContainsFunc(curve.Segments, func(s clock.Segment) bool { return s.Real > real })
-	isFleets = a.hasClock() || slices.ContainsFunc(a.members.Living(), func(m *members.Member) bool { return !m.Severed })
+	isFleets = a.isOnFleetTime()
 	return hostapi.Time{Fleet: fleet, Repaid: a.page.Repaid(), Steady: isFleets && !held && !changes && curve.RateAt(real) == 1}, isFleets
 }
 

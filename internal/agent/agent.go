@@ -177,7 +177,7 @@ func (a *agent) open() (err error) {
 	a.peers = peers.New(admitting)
 	a.peers.Boot = session.ThisBoot()
 	a.session.Identity.Shared = a.peers.Identity
-	if err := a.openPasses(); err != nil {
+	if err := a.openPasses(admitting.knownTimeAt); err != nil {
 		return err
 	}
 	a.binaries = binaries.Open(a.config.Home.AgentBuilds(), &a.members, func() { a.uplink.InventoryChanged() }, a.neededBuilds)
@@ -215,7 +215,7 @@ func (a *agent) open() (err error) {
 }
 
 // openPasses takes up the passes that wait for a reader or for their numbers.
-func (a *agent) openPasses() error {
+func (a *agent) openPasses(fleetTime func(real int64) int64) error {
 	counters, err := trap.OpenCounters(a.dir.Counters())
 	if err != nil {
 		return err
@@ -235,7 +235,7 @@ func (a *agent) openPasses() error {
 	a.counts = counts.New(counts.Config{
 		Dir: a.dir, Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,
 		Unread: a.hits.unread.HasUncounted, Parked: a.parked.HasAt, Now: a.page.Real, Losses: a.losses, Busy: a.governor.Busy,
-		Untested: a.hits.unread.Untested, FleetTime: a.fleetTimeAt, MayPass: a.hits.mayPass, Reporting: a.hits.reporting,
+		Untested: a.hits.unread.Untested, FleetTime: fleetTime, MayPass: a.hits.mayPass, Reporting: a.hits.reporting,
 	})
 	return nil
 }

@@ -33,6 +33,8 @@ type CountRequest struct {
 	Serial     int64           `json:"serial"`
 	Report     hitcount.Report `json:"report"`
 	WantsShare bool            `json:"wants_share"`
+	// Sent is the fleet time once the Report had been read, or 0 if the host does not have the fleet's clock yet.
+	Sent int64 `json:"sent,omitempty"`
 	// Passes are the first that wait, in the host's order.
 	Passes []WaitingPass `json:"passes,omitempty"`
 	// Watermark describes the others.

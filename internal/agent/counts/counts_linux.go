@@ -65,7 +65,7 @@ type Config struct {
 	Unread func(breakpoint int) bool
 	// Untested describes a breakpoint's passes that wait for a reader to say whether they count.
 	Untested func(breakpoint int) hitcount.Watermark
-	// FleetTime turns a real time into one on the clock of the hits' times.
+	// FleetTime turns a real time into one on the clock of the hits' times. It gives 0 while the host does not have that clock.
 	FleetTime func(real int64) int64
 	// MayPass reports whether some member may pass a breakpoint.
 	MayPass func(breakpoint int) bool
@@ -356,7 +356,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error
 		request.WantsShare = !cleared && (first || r.Wanted > r.Decided)
 		passes, early := c.firstOffers(r)
 		request.Passes, request.Watermark = passes, c.watermark(unplaced, r, passes)
-		request.Unstored = unstored
+		request.Unstored, request.Sent = unstored, c.table.config.FleetTime(request.Serial)
 		c.holdsUp.Store(request.Watermark.Since != 0)
 		if told.Through = request.Watermark.Through; r != sent || request.Watermark != told || isOwed || first && !cleared || len(request.Passes) > 0 {
 			err := c.call(ctx, client, request)

@@ -39,7 +39,7 @@ func TestOnlyACountWithNothingToSayIsSilent(t *testing.T) {
 			table := New(Config{
 				Counters: must.Get(trap.OpenCounters(filepath.Join(t.TempDir(), "counts"))), Outbox: must.Get(outbox.Open(db, new(losses.Table))),
 				Now: func() int64 { return 1 }, Unread: func(int) bool { return false }, Reporting: func(hostapi.CountRequest) {}, MayPass: func(int) bool { return true },
-				Untested: func(int) (none hitcount.Watermark) { return none },
+				Untested: func(int) (none hitcount.Watermark) { return none }, FleetTime: func(real int64) int64 { return real },
 			})
 			c := must.Get(table.get(Spec{Breakpoint: 1, Key: 7, HitCondition: test.condition, Times: 1}))
 			c.arm()

@@ -73,7 +73,7 @@ func (c *count) watermark(u unplaced, r hitcount.Report, offered []hostapi.Waiti
 	}
 	// Most pending passes are over in a moment, so they are worth a further report only if the coordinator waits for them.
 	if asked := c.askedAt.Load(); u.first != 0 && (rest.Since != 0 || u.first <= asked) {
-		atLatest(fleetTime(u.first))
+		atLatest(cmp.Or(fleetTime(u.first), hitcount.AnyTime))
 		rest.Untested += u.pending
 	} else if u.scanned < asked {
 		atLatest(hitcount.AnyTime) // the rings cannot be read yet

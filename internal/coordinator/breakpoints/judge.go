@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/hitcount"
+	"lull.example/lull/internal/horizon"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -101,7 +102,16 @@ func (c *Service) Count(ctx context.Context, request hostapi.CountRequest) (host
 	if err != nil {
 		return hostapi.CountReply{}, err
 	}
-	return c.Counts.Report(ctx, link.Name, request, time.Now().Add(-c.Clock.Status().Lag))
+	return c.Counts.Report(ctx, link.Name, request, arrivalOf(request, c.Clock.Status()))
+}
+
+// arrivalOf returns the fleet time of a report. A new leader must take the host's word, since it does not know the lag yet.
+// A time in the future would make every host's passes seem complete until then.
+func arrivalOf(request hostapi.CountRequest, clock horizon.Status) time.Time {
+	if clock.Phase == horizon.Recovering {
+		return time.Unix(0, request.Sent)
+	}
+	return time.Now().Add(-clock.Lag)
 }
 
 // PastCount answers hostapi.PastCount.
