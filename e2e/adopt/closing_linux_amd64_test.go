@@ -2,6 +2,7 @@ package adopt
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/base/knownbug"
 )
 
 // newSender returns a socket with a TCP_USER_TIMEOUT, whose peer reads nothing.
@@ -51,7 +53,7 @@ os.kill(os.getpid(), signal.SIGKILL)`
 		want      int
 	}{
 		{plain, "close", true, 0}, {plain, "exit", true, 0}, {plain, "close", false, timeout}, {plain, "nothing", true, timeout},
-		{woven, "close", true, 0}, {woven, "exit", true, 0},
+		{woven, "close", true, 0}, {woven, "exit", true, 0}, {plain, "move", true, 0},
 		{inC, "close", true, 0}, {inC, "exit", true, 0}, {inC, "exit", false, timeout}, {inC, "fork", true, timeout},
 	} {
 		sender := newSender(t, timeout, c.hasUnsent)
@@ -61,6 +63,22 @@ os.kill(os.getpid(), signal.SIGKILL)`
 		if got := rig.Must(unix.GetsockoptInt(int(sender.Fd()), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)); got != c.want || len(out) > 0 {
 			t.Errorf("case %d, %s: the timeout is %d, want %d; the output is %q", i, c.action, got, c.want, out)
 		}
+	}
+}
+
+// Such a socket gives up in real time, and so can in a pause.
+func TestASenderThatEndsWithNoCloseClearsItsTimeout(t *testing.T) {
+	r, program := newSite(t), rig.Program("go", "e2e/adopt/testdata/closer")
+	for _, action := range []string{"replace", "nothing"} {
+		sender := newSender(t, 3_600_000, true)
+		cmd := r.host.Command(t.Context(), "run", "--group", "api", "--", program, action)
+		cmd.ExtraFiles = []*os.File{sender}
+		_ = cmd.Run() // it kills itself
+		var kept error
+		if got := rig.Must(unix.GetsockoptInt(int(sender.Fd()), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)); got != 0 {
+			kept = fmt.Errorf("after %q and a kill, a socket with data unsent has a timeout of %d ms", action, got)
+		}
+		knownbug.Expect(t, "killed-sender-loses-last-data", kept)
 	}
 }
 

@@ -984,7 +984,7 @@ done:
 // closing comes before a close or an exit_group. The kernel goes on sending a closed socket's data, and gives up after
 // its TCP_USER_TIMEOUT in real time. No agent can reach that socket in a pause, so this clears the timeout of each
 // socket that is about to be closed with data unsent. It destroys RCX, R11 and the flags.
-//	DI  the descriptor    BX  the call's number    R9  how many free descriptors in a row end the search
+//	DI  the descriptor    BX  the call's number    R9  how many more free descriptors may come in a row
 //	0(SP) an option    4(SP) its length
 TEXT closing<>(SB), BARE, $0
 	PUSHQ AX; PUSHQ BX; PUSHQ DX; PUSHQ SI; PUSHQ DI
@@ -1031,9 +1031,48 @@ look:
 next:
 	CMPL BX, $SYS_close
 	JEQ  done
-	INCL DI
 	DECL R9
-	JNE  look
+	JNE  more
+
+	// Select refuses a free number that is within the table, and ignores one that is past its end.
+	// Its timeout and then its set are in a mapping of zeros.
+	IF_FORBIDDEN(SYS_mmap, done)
+	IF_FORBIDDEN(SYS_munmap, done)
+	IF_FORBIDDEN(SYS_select, done)
+	CMPL  DI, $const_probedDescriptors
+	JCC   done
+	MOVQ  DI, (SP)
+	XORL  DI, DI
+	MOVL  $(16+const_probedDescriptors/8), SI
+	MOVL  $3, DX     // PROT_READ|PROT_WRITE
+	MOVL  $0x22, R10 // MAP_PRIVATE|MAP_ANONYMOUS
+	MOVQ  $-1, R8
+	MOVL  $SYS_mmap, AX
+	SYSCALL
+	TESTQ AX, AX
+	JMI   done
+	MOVQ  AX, R8
+	LEAQ  16(R8), SI
+	MOVQ  (SP), DI
+	BTSL  DI, (SI)
+	INCL  DI
+	XORL  DX, DX
+	XORL  R10, R10
+	MOVL  $SYS_select, AX
+	SYSCALL
+	MOVQ  AX, DX
+	MOVQ  R8, DI
+	MOVL  $(16+const_probedDescriptors/8), SI
+	MOVL  $SYS_munmap, AX
+	SYSCALL
+	CMPQ  DX, $-EBADF
+	JNE   done
+	MOVQ  (SP), DI
+	MOVL  $const_longestGap, R9
+
+more:
+	INCL DI
+	JMP  look
 
 done:
 	POPQ AX; POPQ R10; POPQ R9; POPQ R8

@@ -33,7 +33,7 @@ const (
 	roomBytes   = unsafe.Sizeof(room{})
 	framesBytes = 4 * pageSize
 
-	// longestGap is after how many free descriptors in a row the child asks whether its table has ended.
+	// longestGap is after how many free descriptors in a row a search asks whether its table has ended.
 	longestGap = 256
 	// probedDescriptors is the kernel's default for the most that a process may have.
 	probedDescriptors = 1 << 20
