@@ -21,7 +21,7 @@ func markedBugs(t *testing.T) (bugs []string) {
 			return fs.SkipDir
 		}
 		if strings.HasSuffix(file, "_test.go") {
-			bugs = append(bugs, matches(`knownbug\.Expect\w*\(\w+, "([\w-]+)"`, string(must.Get(fs.ReadFile(repository, file))))...)
+			bugs = append(bugs, matches(`knownbug\.Expect\w*\([\w.]+, "([\w-]+)"`, string(must.Get(fs.ReadFile(repository, file))))...)
 		}
 		return err
 	}))

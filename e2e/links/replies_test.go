@@ -4,17 +4,20 @@ package links
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -41,6 +44,7 @@ func TestReplies(t *testing.T) {
 	})
 	for name, check := range map[string]func(*repliesFleet){
 		"workers": checkWorkersErrors, "rpc": checkRPCErrors, "expect": checkExpect, "streams": checkSharedUploads, "early": checkEarlyReplies,
+		"unsent": checkUnsentErrors, "batch": checkRequestInBody,
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer f.Admin.Finish()
@@ -72,7 +76,7 @@ func (f *repliesFleet) hits(breakpoint api.Breakpoint, count int) (hits []api.Hi
 }
 
 // errorsAtStops sends a request, and returns the error of each of its stops.
-func (f *repliesFleet) errorsAtStops(client *http.Client, path string, visit func(), headers ...string) (errors []string) {
+func (f *repliesFleet) errorsAtStops(client *http.Client, path string, visit func(), headers ...string) (texts []string) {
 	ended := make(chan bool, 1)
 	go func() {
 		f.post(f.t.Context(), client, path, headers...)
@@ -81,14 +85,14 @@ func (f *repliesFleet) errorsAtStops(client *http.Client, path string, visit fun
 	rig.Until(f.t, path+" is answered", func() bool {
 		for state := rig.Ask[api.Status](f.Admin, "status").FleetState; state.Hit != nil; state = rig.Ask[api.FleetState](f.Admin, "continue") {
 			text, _, _ := strings.Cut(state.Hit.Error, ", made at replies/main.go:")
-			if errors = append(errors, text); text != state.Hit.Error {
-				errors = append(errors, "placed")
+			if texts = append(texts, text); text != state.Hit.Error {
+				texts = append(texts, "placed")
 			}
 			visit()
 		}
 		return len(ended) > 0
 	})
-	return errors
+	return texts
 }
 
 // Whichever goroutine writes the status, the hit is that of the response's request, with its picks.
@@ -134,6 +138,40 @@ func checkRPCErrors(f *repliesFleet) {
 	}
 }
 
+// A hit is for the error that a request's client gets, and has that one's text.
+func checkUnsentErrors(f *repliesFleet) {
+	f.Admin.Do("break", "replies", "error")
+	const large = ": ResourceExhausted: trying to send message larger than max (22 vs. 10), made at replies/unsent.go"
+	errorsOf := func(path string) string { return strings.Join(f.errorsAtStops(f.clients[0], path, func() {}), ", ") }
+	for path, want := range map[string]string{
+		"/fallback": "", "/fallback?fail=1": "POST /fallback: 502: no origin", "/hijacked": "",
+		"/retried": "POST /retried: 503", "/mapped": "POST /mapped: 503: no template, placed",
+		"/fast/zipped": "GET /fast/zipped: 500: " + strings.Repeat("z", 200), "/fast/reset": "GET /fast/reset: 503",
+		"/feed?call=Started": "/Feed/Started" + large, "/feed?call=Watch&call=Publish": "/Feed/Watch" + large,
+	} {
+		if got := regexp.MustCompile(`:\d+$`).ReplaceAllString(errorsOf(path), ""); got != want {
+			f.t.Errorf("%s: the errors are %q, want %q", path, got, want)
+		}
+	}
+	var missed error
+	if errorsOf("/web") == "" {
+		missed = errors.New("a reply of gRPC-Web with the status Internal was no hit")
+	}
+	knownbug.Expect(f.t, "error-misses-proxied-grpc-web", missed)
+}
+
+// A request that the program writes into a body gets no token.
+func checkRequestInBody(f *repliesFleet) {
+	for _, version := range []string{"1", "2"} {
+		reply, err := f.clients[0].Do(rig.Must(http.NewRequestWithContext(f.t.Context(), http.MethodGet, f.address+"/batch?version="+version, nil)))
+		rig.Check(f.t, err)
+		if got := string(rig.Must(io.ReadAll(reply.Body))); got != "GET / HTTP/1.1\r\nHost: inner\r\nUser-Agent: Go-http-client/1.1\r\n\r\n" {
+			f.t.Errorf("HTTP/%s: the body arrived as %q", version, got)
+		}
+		rig.Check(f.t, reply.Body.Close())
+	}
+}
+
 // The server of HTTP/2 takes Expect out of the header.
 func checkExpect(f *repliesFleet) {
 	f.Admin.Do("break", "replies", "main.noted", "--header", "Expect=100-continue")
@@ -150,7 +188,7 @@ func checkSharedUploads(f *repliesFleet) {
 	ctx, leave := context.WithCancel(f.t.Context())
 	defer leave()
 	f.Admin.Do("break", "replies", "main.noted")
-	want := func(path, user, proven string) {
+	callerAt := func(path, user string) (string, []api.Frame) {
 		go f.post(ctx, f.clients[0], path+"&user="+user)
 		f.Admin.Wait()
 		got, frames := "", rig.Ask[api.Stack](f.Admin, "stack", "--locals").Frames
@@ -159,18 +197,27 @@ func checkSharedUploads(f *repliesFleet) {
 				got += strings.Trim(local(frame, "user"), `"`)
 			}
 		}
-		if got != proven {
+		f.Admin.Do("continue")
+		return got, frames
+	}
+	want := func(path, user, proven string) {
+		if got, frames := callerAt(path, user); got != proven {
 			f.t.Errorf("%s: at the note of %s the proven caller is %q, want %q:%s", path, user, got, proven, describe(frames))
 		}
-		f.Admin.Do("continue")
 	}
 	for _, version := range []string{"1", "2"} {
-		for way, opener := range map[string]string{"connect": "ann", "pipe": "ann", "pump": "", "channel": ""} {
+		for way, opener := range map[string]string{"connect": "ann", "pipe": "ann", "pump": "", "channel": "", "sleeps": "", "yields": ""} {
 			want("/note?way="+way+"&version="+version, "ann", opener)
 			want("/note?way="+way+"&version="+version, "bob", "")
 		}
 		want("/upload?version="+version, "cat", "cat")
 	}
+	var wrong error
+	callerAt("/note?way=spins&version=2", "ann")
+	if got, _ := callerAt("/note?way=spins&version=2", "bob"); got != "" {
+		wrong = fmt.Errorf("at the note of bob the proven caller is %s", got)
+	}
+	knownbug.Expect(f.t, "polled-body-names-opener", wrong)
 }
 
 // A reply waits for a capture to read its callers, however it is sent.

@@ -20,19 +20,21 @@ var runtimeHandlers = plan{added: []string{"runtime_handlers.go"}}
 var http1Handlers = plan{hooks: []hook{
 	{in: "response", at: lastField, code: "lull lullServer"},
 	{in: "conn.readRequest", at: after("response"), code: "$lhs.lull = lullThisServer()"},
-	{in: "response.WriteHeader", at: entry, code: reply},
+	{in: "response.WriteHeader", at: entry, code: reply("!$recv.conn.hijacked()")},
 	{in: "Error", at: entry, code: "lullComplain($2, $1)"},
-	{in: "Error", at: after("Fprintln"), code: "lullComplained()"},
+	{in: "Error", at: after("Fprintln"), code: "lullComplained($2)"},
 }}
 
-// reply is for a function that is given an HTTP status. Only the first counts.
-const reply = "if $0 >= 500 && !$recv.wroteHeader { $recv.lull.Answer($0) }; lullReply()"
+// reply is for a function that is given an HTTP status. Only the first counts, if a condition says that it can be sent.
+func reply(canSend string) string {
+	return "if $0 >= 500 && !$recv.wroteHeader && " + canSend + " { $recv.lull.Answer($0) }; lullReply()"
+}
 
 func http2Handlers(prefix string) []hook {
 	return []hook{
 		{in: prefix + "responseWriterState", at: lastField, code: "lull lullServer"},
 		{in: prefix + "serverConn.runHandler", at: entry, code: "$0.rws.lull = lullThisServer()"},
-		{in: prefix + "responseWriterState.writeHeader", at: entry, code: reply},
+		{in: prefix + "responseWriterState.writeHeader", at: entry, code: reply("true")},
 	}
 }
 

@@ -10,6 +10,8 @@ var runtimeUploads = plan{
 		{in: "chanrecv", at: entry, code: awaitWriter},
 		{in: "selectgo", at: entry, code: awaitWriter},
 		{in: "notifyListWait", at: entry, code: awaitWriter},
+		{in: "timeSleep", at: entry, code: awaitWriter},
+		{in: "Gosched", at: entry, code: awaitWriter},
 	},
 }
 

@@ -11,4 +11,4 @@ A unary call in Connect's own protocol now fires at any error too. Its `code` st
 
 **Test.** `TestReplies/rpc` in `e2e/links`.
 
-**Left.** A status that other code than connect-go writes into a body, as a proxy of gRPC-Web does, is not seen.
+**Left.** A status that other code than connect-go writes into a body, as a proxy of gRPC-Web does, [is not seen](error-misses-proxied-grpc-web.md).

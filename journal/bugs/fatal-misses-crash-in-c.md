@@ -13,4 +13,4 @@ A line that stands for missing frames had no goroutine, so the text put a false 
 
 **Cost.** About 75 lines. While `fatal` is set, any signal to a thread of C's takes a trap.
 
-**Left.** A handler of C's own, or a call of `exit`, ends the process with no word to Go, and is no hit.
+**Left.** A handler of C's own, or a call of `exit`, ends the process with no word to Go, and is no hit. So does the kernel, at a fault whose signal is blocked, or when a thread of C's overflows its stack.

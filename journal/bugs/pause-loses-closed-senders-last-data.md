@@ -29,8 +29,10 @@ A buffer also grows less than was thought: `tcp_set_rcvlowat` stops at half of `
 
 The guard's quick look stays, for senders that no hook sees.
 
-**Its cost.** One `getsockopt` for each close, and about 260 for an exit. Neither was timed. A dead peer's socket lingers for minutes. The product gained about 110 lines, mostly assembly, and lost none.
+An exit at first ended its search at 256 free descriptors in a row. A model tester lost 3.8 MB from a socket that lay behind 1,000. The search now asks `select` whether the table has ended.
+
+**Its cost.** One `getsockopt` for each close, and at least 260 for an exit. Neither was timed. A dead peer's socket lingers for minutes. The product gained about 110 lines, mostly assembly, and lost none.
 
 **Its tests.** `TestClosingASocketWithDataUnsentClearsItsTimeout` and `TestAnImpatientSenderThatHasClosedLosesNothingInAPause` in `e2e/adopt`.
 
-**Left.** A sender that is outside the fleet, is killed, or drops its socket in another way than those two calls [keeps its timeout](../../docs/clock.md#what-still-sees-real-time).
+**Left.** A sender that is outside the fleet, is killed, or drops its socket in another way than those two calls [keeps its timeout](killed-sender-loses-last-data.md).

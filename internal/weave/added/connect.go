@@ -13,6 +13,14 @@ func lullAct(in *sync.LullInbound) *sync.LullInbound { return http.LullAct(in) }
 
 func lullActed(before *sync.LullInbound) { http.LullActed(before) }
 
+// lullEnter notes a request that no server has read, as an in-memory client's is. Its error is not that of the request
+// which this goroutine serves. The result is for lullLeave.
+func lullEnter(req *http.Request) (before bool) {
+	return sync.Lull.SetInsideCall(req.RequestURI == "" && req.RemoteAddr == "")
+}
+
+func lullLeave(before bool) { sync.Lull.SetInsideCall(before) }
+
 // lullFailStream takes the error, if any, that ends a reply whose HTTP status is 200.
 func lullFailStream(err error) {
 	if err != nil && sync.Lull.AwaitsOwnErrors() {

@@ -41,7 +41,11 @@ func (h lullHandler) serve(ctx *RequestCtx) {
 	if ctx.timeoutResponse != nil { // the late handler may still be writing the other
 		sent = ctx.timeoutResponse
 	}
-	runtime.LullAnswerHTTP(sent.StatusCode(), b2s(sent.bodyBytes()))
+	text := b2s(sent.bodyBytes())
+	if sent.StatusCode() >= StatusInternalServerError && len(sent.Header.peek(strContentEncoding)) > 0 {
+		text = ""
+	}
+	runtime.LullAnswerHTTP(sent.StatusCode(), text)
 }
 
 // act runs a handler on the goroutine that TimeoutHandler has started for it.
@@ -66,7 +70,10 @@ func (c lullCaller) acquireRequest() *Request {
 }
 
 // lullComplain only notes an error, since later code may replace it. Package fasthttp sends nothing until serve has returned.
-func lullComplain(code int, text string) { runtime.LullComplain(code, text) }
+func lullComplain(code int, text string) {
+	runtime.LullComplain(code, text)
+	runtime.LullComplained(code)
+}
 
 // lullPick reads the header as it came, since visiting its fields would parse the cookies and so change it.
 func lullPick(in *lullInbound, h *RequestHeader) *lullInbound {

@@ -118,10 +118,12 @@ func lullPick(in *lullInbound, fields []hpack.HeaderField) *lullInbound {
 	return runtime.LullPick(in, &picker)
 }
 
-// lullAnswer takes a call's status. Another goroutine that uses a stream may write one too, and its handler's then follows.
+// lullAnswer takes a call's status. Any goroutine whose use of the stream fails writes one, even another call's handler.
+// That is never sent if the stream is over, and then only its own handler's counts.
 func (s *lullServerStream) lullAnswer(answer *status.Status) {
-	if runtime.LullAwaitsErrors() && answer.Code() != 0 && runtime.LullIsHandler() {
-		runtime.LullFail(int(answer.Code()), answer.Code().String(), answer.Message())
+	in := s.lull.carrier.Request
+	if awaits, isHandler := runtime.LullAwaitsErrorOf(in); awaits && answer.Code() != 0 && (isHandler || s.ctx.Err() == nil) {
+		runtime.LullFailFor(in, int(answer.Code()), answer.Code().String(), answer.Message())
 		if s.lull.Context == nil {
 			return
 		}

@@ -119,7 +119,7 @@ func lullPick(in *runtime.LullInbound, req *Request) *runtime.LullInbound {
 
 func lullComplain(code int, text string) { runtime.LullComplain(code, text) }
 
-func lullComplained() { runtime.LullComplained() }
+func lullComplained(code int) { runtime.LullComplained(code) }
 
 // lullInboundOf returns the request that a server made req for, or nil.
 func lullInboundOf(req *Request) *runtime.LullInbound {

@@ -193,12 +193,19 @@ func lullActor(gp *g) uint64 {
 }
 
 // LullCarry gives this goroutine another's call, whose headers it is about to write.
-func LullCarry(call *LullCall) { getg().lullCarried = call }
+func LullCarry(call *LullCall) {
+	gp := getg()
+	if call == nil && lullPrivateOf(gp).upload != nil {
+		call = &lullNoCall
+	}
+	gp.lullCarried = call
+}
 
 // LullCarried takes that call, which is nil if there is none.
 func LullCarried() (call *LullCall) {
-	gp := getg()
-	call, gp.lullCarried = gp.lullCarried, nil
+	if call = (LullMessages{}).Carried(); call != nil {
+		LullCarry(nil)
+	}
 	return call
 }
 

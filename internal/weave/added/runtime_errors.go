@@ -19,8 +19,18 @@ func lullWantsErrors() bool { return lullCore.Wanted&LullWantsErrors != 0 }
 // LullAwaitsErrors reports whether a failure of this goroutine's request is of any use.
 func LullAwaitsErrors() bool { return lullWantsErrors() && getg().lull.Serving != nil }
 
-// AwaitsOwnErrors is LullAwaitsErrors for a goroutine that runs a handler.
-func (LullMessages) AwaitsOwnErrors() bool { return LullAwaitsErrors() && lullRunsHandler(getg()) }
+// AwaitsOwnErrors is LullAwaitsErrors for a goroutine that runs a handler whose reply is its request's.
+func (LullMessages) AwaitsOwnErrors() bool {
+	gp := getg()
+	return LullAwaitsErrors() && lullRunsHandler(gp) && !lullPrivateOf(gp).isInsideCall
+}
+
+// SetInsideCall says whether this goroutine runs a handler for a request that the program has made itself. It returns what was said before.
+func (LullMessages) SetInsideCall(is bool) (before bool) {
+	own := lullPrivateOf(getg())
+	before, own.isInsideCall = own.isInsideCall, is
+	return before
+}
 
 func lullRunsHandler(gp *g) bool { return gp.lull.Record.Handler || gp.lull.Acting }
 
@@ -82,15 +92,19 @@ func LullComplain(code int, text string) {
 		return
 	}
 	answer := lullAnswer()
-	answer.Complaint = text
+	answer.Complaint, lullPrivateOf(getg()).complainedWith = text, 0
 	if gp := getg(); gp.lull.Acting && lullIsServed(gp.lull.Serving) {
 		lullTell(gp.lull.Serving, &lullComplaint{LullAnswer: *answer, code: code})
 	}
 }
 
-// LullComplained says that the text has been written. A worker's next status may be for another request.
-func LullComplained() {
-	if gp := getg(); lullHasAnswers && gp.lull.Record.Answer != nil && !lullRunsHandler(gp) {
+// LullComplained says that the text has been written, perhaps to a buffer. From now on it goes only with its own status.
+func LullComplained(code int) {
+	gp := getg()
+	if !lullHasAnswers || gp.lull.Record.Answer == nil || !lullIsServerError(code) {
+		return
+	}
+	if lullPrivateOf(gp).complainedWith = uint16(code); !lullRunsHandler(gp) { // a worker's next status may be for another request
 		gp.lull.Record.Answer.Complaint = ""
 	}
 }
@@ -219,6 +233,14 @@ func LullFailNested(outer *LullInbound) {
 // LullFail reports the failure of this goroutine's request. LullAwaitsErrors must be true.
 func LullFail(code int, name, message string) { lullFail(getg().lull.Serving, code, name, message) }
 
+// LullAwaitsErrorOf reports whether a failure of a request is of any use, and whether this goroutine is its handler.
+func LullAwaitsErrorOf(in *LullInbound) (awaits, isHandler bool) {
+	return lullWantsErrors() && in != nil, in != nil && in.Handler == uintptr(unsafe.Pointer(getg()))
+}
+
+// LullFailFor is LullFail for any request.
+func LullFailFor(in *LullInbound, code int, name, message string) { lullFail(in, code, name, message) }
+
 // lullFail reports a request's failure, once, on whichever goroutine answers it.
 //
 //go:noinline
@@ -238,6 +260,8 @@ func lullFail(in *LullInbound, code int, name, message string) {
 	gp, answer := getg(), lullAnswer()
 	if told.code == code && gp == handler {
 		answer = &told.LullAnswer
+	} else if with := int(lullPrivateOf(gp).complainedWith); with != 0 && with != code {
+		answer.Complaint = ""
 	}
 	// The response proves whom this goroutine works for, whatever it did before. So the hit has that request's tag, picks and callers.
 	was, wasHandler := gp.lull, gp.lull.Record.Handler

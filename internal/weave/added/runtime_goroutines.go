@@ -43,6 +43,12 @@ type lullPrivate struct {
 	jobLoop uint32
 	// endedTurn is that of a request which an earlier goroutine handled on this g, and which this one has inherited.
 	endedTurn uint32
+	// isInsideCall says that it runs a handler for a request that the program has made itself, whose reply no client gets.
+	isInsideCall bool
+	// complainedWith is the only status that its answer's Complaint can go with, or zero while that is being written.
+	complainedWith uint16
+	// upload is the one whose body it is reading.
+	upload *LullUpload
 	// request is the server's own value for the request that it handles.
 	request any
 	// sendsFor is the request in the context of the function that is about to send a message.
@@ -103,7 +109,7 @@ func lullExit(gp *g) {
 		return
 	}
 	lullMoveOn(gp)
-	gp.lullCarried, gp.lull.Record.Call = nil, LullCall{}
+	gp.lullCarried, gp.lull.Record.Call, lullPrivateOf(gp).upload = nil, LullCall{}, nil
 }
 
 // LullShelter starts a stretch in which new goroutines are a library's own.

@@ -41,7 +41,12 @@ func (call LullCall) IsFollowed() bool {
 func (LullMessages) Carry(call *LullCall) { LullCarry(call) }
 
 // Carried returns what Carry was given.
-func (LullMessages) Carried() *LullCall { return getg().lullCarried }
+func (LullMessages) Carried() *LullCall {
+	if call := getg().lullCarried; call != &lullNoCall {
+		return call
+	}
+	return nil
+}
 
 func lullCopySender(call LullCall) LullCall {
 	if call.Proven && lullIsAwaited(call.Serving) && lullMayCopy() {

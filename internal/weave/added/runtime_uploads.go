@@ -12,7 +12,6 @@ import (
 
 // A LullUpload is an open call whose body has an unknown length.
 type LullUpload struct {
-	// call comes first, so that a goroutine can carry the upload as it does a call. No other carried call has Sends.
 	call LullCall
 	// isAnswered is 1 once the round trip has returned.
 	isAnswered uint32
@@ -33,30 +32,35 @@ func (u *LullUpload) Answered() {
 	}
 }
 
+// lullNoCall is what a goroutine carries while it reads an upload, so that a wait need test only one word of its g.
+var lullNoCall LullCall
+
 // BeginRead says that this goroutine reads the upload's body, until EndRead.
 func (u *LullUpload) BeginRead() {
 	if u != nil {
-		LullCarry(&u.call)
+		gp := getg()
+		lullPrivateOf(gp).upload, gp.lullCarried = u, &lullNoCall
 	}
 }
 
 // EndRead ends that.
 func (u *LullUpload) EndRead() {
 	if u != nil {
-		LullCarry(nil)
+		gp := getg()
+		lullPrivateOf(gp).upload, gp.lullCarried = nil, nil
 	}
 }
 
 // lullUploadRead returns the upload whose body gp is reading, or nil. A transport's goroutine is sheltered once. It is
 // sheltered again while it reads another HTTP message's body, as a proxy's does, and so passes on its own request's bytes.
 func lullUploadRead(gp *g) *LullUpload {
-	if call := gp.lullCarried; call != nil && call.Sends && gp.lull.Sheltered <= 1 {
-		return (*LullUpload)(unsafe.Pointer(call))
+	if gp.lullCarried != nil && gp.lull.Sheltered <= 1 {
+		return lullPrivateOf(gp).upload
 	}
 	return nil
 }
 
-// lullAwaitWriter comes before a goroutine that carries a call waits on a channel or a sync.Cond.
+// lullAwaitWriter comes before a goroutine that reads an upload waits on a channel or a sync.Cond, sleeps or yields.
 // A body that does so gets its bytes from a goroutine that no hook can name.
 //
 //go:noinline

@@ -39,6 +39,7 @@ func main() {
 	self = "http://" + listener.Addr().String()
 	handleFailures()
 	handleStreams()
+	handleUnsent()
 	http.HandleFunc("/front", front)
 	http.HandleFunc("/early", early)
 	must(0, os.WriteFile(os.Args[1], []byte(self), 0o600))

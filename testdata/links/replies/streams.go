@@ -2,11 +2,14 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 )
@@ -28,6 +31,8 @@ func handleStreams() {
 	})
 	http.HandleFunc("/note", note)
 	http.HandleFunc("/upload", upload)
+	http.HandleFunc("/batch", batch)
+	http.HandleFunc("/echo", func(w http.ResponseWriter, r *http.Request) { must(w.Write(must(io.ReadAll(r.Body)))) })
 }
 
 func post(ctx context.Context, client *http.Client, body io.Reader) {
@@ -67,6 +72,40 @@ var openers = map[string]func(context.Context, *http.Client) func(string){
 		go post(ctx, client, readerFunc(func(to []byte) (int, error) { return copy(to, <-users+"\n"), nil }))
 		return func(user string) { users <- user }
 	},
+	"sleeps": polling(func() { time.Sleep(time.Millisecond) }),
+	"yields": polling(runtime.Gosched),
+	"spins":  polling(func() {}),
+}
+
+// polling returns an opener whose body looks for bytes in a buffer, and calls idle while that is empty.
+func polling(idle func()) func(context.Context, *http.Client) func(string) {
+	return func(ctx context.Context, client *http.Client) func(string) {
+		var lock sync.Mutex
+		var buffer bytes.Buffer
+		hasLooked, notes := make(chan bool), 0
+		look := sync.OnceFunc(func() { close(hasLooked) })
+		go post(ctx, client, readerFunc(func(to []byte) (int, error) {
+			for ; ; look() {
+				lock.Lock()
+				n, _ := buffer.Read(to)
+				isOver := notes == 2 // so that nothing spins for ever
+				lock.Unlock()
+				if n > 0 {
+					return n, nil
+				} else if isOver {
+					return 0, io.EOF
+				}
+				idle()
+			}
+		}))
+		<-hasLooked
+		return func(user string) {
+			lock.Lock()
+			defer lock.Unlock()
+			notes++
+			buffer.WriteString(user + "\n")
+		}
+	}
 }
 
 var streams = struct {
@@ -95,4 +134,19 @@ func upload(_ http.ResponseWriter, r *http.Request) {
 		_ = in.CloseWithError(err)
 	}()
 	post(r.Context(), clients[r.FormValue("version")], out)
+}
+
+// batch sends a body that is itself a request, which is written out as the body is read. It answers with what arrived.
+func batch(w http.ResponseWriter, r *http.Request) {
+	var written bytes.Buffer
+	write := sync.OnceFunc(func() {
+		must(0, must(http.NewRequest(http.MethodGet, "http://inner/", nil)).Write(struct{ io.Writer }{&written}))
+	})
+	reply, err := clients[r.FormValue("version")].Post(self+"/echo", "", readerFunc(func(to []byte) (int, error) {
+		write()
+		return written.Read(to)
+	}))
+	must(0, err)
+	defer reply.Body.Close()
+	must(io.Copy(w, reply.Body))
 }
