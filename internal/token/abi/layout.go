@@ -8,7 +8,7 @@ const (
 	// LullUnhooked marks there each line that names a transport which the hooks did not fit.
 	LullUnhooked = "lull has no hooks in "
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 10
+	LullVersion = 11
 	// LullOldestVersion is that of the oldest snapshots. Since then fields have only been added, where there were zeros or at the end of LullCore.
 	LullOldestVersion = 7
 )

@@ -19,6 +19,7 @@ var layouts = map[int]string{
 	8:  "ffe3f31d6ca0c1c0",
 	9:  "897c88c0ce35bc4d",
 	10: "b1dae05497a7ccfd",
+	11: "baaa88562f1a4cc1",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {
