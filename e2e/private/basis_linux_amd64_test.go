@@ -13,7 +13,7 @@ func TestCertaintyEndsAtTheFirstEdge(t *testing.T) {
 		for name, does := range map[string]string{
 			"lock": "takes a lock", "load": "uses an atomic", "add": "uses an atomic", "method": "uses an atomic", "length": "uses a channel",
 			"select": "uses a channel", "clock": "reads the clock", "random": "takes a random number", "secret": "takes a random number",
-			"order": "iterates over a map", "print": "makes a system call", "count": "", "punned": "may use an address", "hashed": "may use an address", "where": "may use an address as a number", "go": "",
+			"order": "iterates over a map", "print": "makes a system call", "count": "", "punned": "may use an address", "hashed": "may use an address", "library": "may use an address", "where": "may use an address as a number", "go": "",
 		} {
 			start, _ := f.snapshot("back", "try", "back", "/try?real=1&name="+name)
 			end := f.expect(start, "tried", api.Predicted, "until", "back", at("tried")).Hit

@@ -73,6 +73,9 @@ func TestStepsGoUpThroughCallersToTheResponse(t *testing.T) {
 		_, _, output = f.toEnd(f.step(start, "set", "o.Grams = 13").Hit.ID, "stepout")
 		has(t, output, "front send: HTTP/1.1 502", f.get("front", "/buy?grams=13"))
 
+		_, _, output = f.toEnd(f.step(start, "set", "o.Grams = 666").Hit.ID, "stepout")
+		has(t, output, "panic serving", "cursed", "front send: HTTP/1.1 502", ": EOF")
+
 		start, _ = f.snapshot("front", "front-call", "front", "/buy?grams=20")
 		f.Refused("at "+at("front-call")+" it calls /till/Quote", "next", "--hit", start)
 		f.Refused("take a snapshot in the callee", "step", "--remote", "--hit", start)
@@ -80,7 +83,7 @@ func TestStepsGoUpThroughCallersToTheResponse(t *testing.T) {
 		waits := f.step(f.step(start, "until", "front", at("compared")).Hit.ID, "set", "ends = false").Hit.ID
 		f.Refused("goroutines waits at "+at("get")+" for the reply to its own call", "until", "front", at("buy"), "--hit", waits)
 		start, _ = f.snapshot("middle", "middle-call", "front", "/buy?grams=20")
-		f.Refused("at "+at("middle-call")+" it calls GET "+f.file("back")+"/price", "next", "--hit", start)
+		f.Refused("at "+at("middle-call")+" it calls POST "+f.file("back")+"/price", "next", "--hit", start)
 	})
 }
 

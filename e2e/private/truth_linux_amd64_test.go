@@ -84,10 +84,10 @@ func meet() int {
 func inWorld(seed uint64, world int, reading string) truth.Program {
 	const number = "return (n&0xffff)*7%1000 + 2"
 	p := truth.GenerateDetours(seed, 2)
-	if reading != "0" { // then no library may synchronise first, as fmt and those of the detours do
+	if reading != "0" { // then no library may be an edge first, as fmt, protobuf and those of the detours are
 		p = truth.Generate(seed, 2)
 		for name, text := range p.Files {
-			p.Files[name] = strings.ReplaceAll(text, "fmt.Sprint(", "model.Sprint(")
+			p.Files[name] = strings.NewReplacer("fmt.Sprint(", "model.Sprint(", ".GetSeconds()", ".Seconds").Replace(text)
 		}
 	}
 	if !strings.Contains(p.Files["model/model.go"], number) {

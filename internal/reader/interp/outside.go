@@ -13,8 +13,12 @@ type outside struct {
 	// Output has every write, in order.
 	Output      []Write
 	outputBytes int
-	files       map[int]uint64 // the address of the poll.FD that a descriptor was last used through
-	inbox       map[int][]byte // by descriptor
+	// Closed has the remote end of each socket that the copy has closed.
+	Closed []netip.AddrPort
+	// ended, if it is not nil, is the descriptor whose peer has closed it.
+	ended *int
+	files map[int]uint64 // the address of the poll.FD that a descriptor was last used through
+	inbox map[int][]byte // by descriptor
 	// PID is what the process is told that its id is.
 	PID int
 	// LacksZone says that the process had yet to load its time zone, so the copy has taken that to be UTC.
@@ -41,6 +45,12 @@ const pollFD, netFD = "internal/poll.FD", "net.netFD"
 var outsideHooks = map[string]copyHook{
 	"internal/poll.(*FD).Read": noteFile, "internal/poll.(*FD).RawRead": noteFile,
 	"internal/poll.(*FD).Write": noteFile, "internal/poll.(*FD).Writev": noteFile, "internal/poll.(*FD).RawWrite": noteFile,
+	"internal/poll.(*FD).Close": func(c *Copy) bool {
+		if noteFile(c); c.isSocket(c.r[ax]) {
+			c.Closed = append(slices.Clip(c.Closed), c.addressOf(c.r[ax], "raddr"))
+		}
+		return false
+	},
 	"crypto/tls.(*Conn).Write": writeEncrypted,
 	"runtime.gwrite": func(c *Copy) bool { // print and println
 		if c.peekField(c.peek(c.r[tls]), "runtime.g", "writebuf") != 0 { // it is for runtime.Stack
@@ -164,7 +174,7 @@ func (c *Copy) systemCall() {
 	case number == sysRead && c.isSocket(c.files[fd]):
 		n := min(size, uint64(len(c.inbox[fd])))
 		c.write(c.inbox[fd][:n], addr)
-		if c.inbox[fd], c.r[ax] = c.inbox[fd][n:], n; n == 0 {
+		if c.inbox[fd], c.r[ax] = c.inbox[fd][n:], n; n == 0 && (c.ended == nil || *c.ended != fd) {
 			c.r[ax] = tryAgain
 		}
 	case slices.Contains(answerless, number):

@@ -12,6 +12,7 @@ import (
 // order. All the rest of the runtime is the program's own code, on an M and a P that are made up.
 type scheduler struct {
 	thread, g0 uint64
+	firstFree  uint64 // the address that follows those
 	scheduling uint64 // the address of runtime.schedule
 	runnable   []uint64
 	met        []uint64 // every goroutine that has run, in order
@@ -113,8 +114,12 @@ func (c *Copy) makeThread() {
 	c.page(c.symbol("runtime.gcphase")) // so that a reader sees its preset
 	c.weak = map[uint64]uint64{}
 	c.r[tls], c.touched, c.files, c.inbox = c.own+systemStack, map[uint64]touch{}, map[int]uint64{}, map[int][]byte{}
+	c.firstFree = c.heap
 	c.toScheduler()
 }
+
+// HasAllocated reports whether the program has been given any address that is made up, for an object or a stack.
+func (c *Copy) HasAllocated() bool { return c.heap != c.firstFree }
 
 // toScheduler drops whatever the thread was doing.
 func (c *Copy) toScheduler() {

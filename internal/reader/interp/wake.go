@@ -15,8 +15,8 @@ import (
 // ErrNoReader says that no goroutine was waiting to read from a connection.
 var ErrNoReader = errors.New("no goroutine was waiting to read from that connection")
 
-// Deliver brings bytes to the connection that has a local port, and wakes the goroutine that waits to read from it.
-func (c *Copy) Deliver(port uint16, data []byte) error {
+// Deliver brings bytes, and perhaps their end, to the connection that has a local port, and wakes the goroutine that waits to read from it.
+func (c *Copy) Deliver(port uint16, data []byte, thenCloses bool) error {
 	const ready, deepest = 1, 6 // runtime.pdReady; frames
 	parked, err := c.inStatus(goruntime.StatusWaiting, goruntime.StatusRunnable)
 	if err != nil {
@@ -31,7 +31,9 @@ func (c *Copy) Deliver(port uint16, data []byte) error {
 			if poll := c.peekField(socket, pollFD, "pd"); c.isSocket(socket) && c.addressOf(socket, "laddr").Port() == port {
 				return c.try(func() {
 					fd := c.descriptorOf(socket)
-					c.files[fd], c.inbox[fd] = socket, data
+					if c.files[fd], c.inbox[fd] = socket, data; thenCloses {
+						c.ended = &fd
+					}
 					c.setWord(c.field(poll, "pollDesc", "rg"), ready)
 					c.wake(g)
 				})

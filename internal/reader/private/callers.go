@@ -62,7 +62,7 @@ func (r *runner) goUp(then func(*runner) (*position, error)) (to *position, err 
 		if up.basis == api.Happened {
 			up.basis, up.edge = api.Predicted, "sends its reply"
 		}
-		if err := up.start(chain, r.callers+1, func() error { return up.deliver(r.copy.Output) }); err != nil {
+		if err := up.start(chain, r.callers+1, func() error { return up.deliver(r.copy) }); err != nil {
 			return err
 		}
 		to, err = then(up)
@@ -84,8 +84,14 @@ func (r *runner) waiterOn(link token.Link) (token.Chain, error) {
 	return chain, err
 }
 
-// deliver gives a new copy all that its callee has written to their connection.
-func (r *runner) deliver(writes []interp.Write) error {
+// deliver gives a new copy all that its callee has written to their connection, and its end if the callee has closed that.
+func (r *runner) deliver(callee *interp.Copy) error {
+	writes := slices.Clip(callee.Output)
+	for _, remote := range callee.Closed { // with no reply, as after a panic
+		if !slices.ContainsFunc(writes, func(w interp.Write) bool { return w.Remote == remote }) {
+			writes = append(writes, interp.Write{Remote: remote})
+		}
+	}
 	why := "the handler has returned, but its reply was not written, as when the goroutine that writes to its connection was busy as the snapshot was taken"
 	for _, w := range mergeWrites(writes, true) {
 		if w.Remote.Port() == 0 {
@@ -95,7 +101,7 @@ func (r *runner) deliver(writes []interp.Write) error {
 			why = "the handler has returned, and a reply over TLS cannot be given to the copy of " + r.Name
 			continue
 		}
-		if err := r.copy.Deliver(w.Remote.Port(), w.Data); !errors.Is(err, interp.ErrNoReader) {
+		if err := r.copy.Deliver(w.Remote.Port(), w.Data, slices.Contains(callee.Closed, w.Remote)); !errors.Is(err, interp.ErrNoReader) {
 			return err
 		}
 		why = fmt.Sprintf("the handler has returned, but no goroutine of %s was waiting to read from its connection as the snapshot was taken", r.Name)

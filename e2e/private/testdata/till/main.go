@@ -49,6 +49,9 @@ func price(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "unlucky", http.StatusTeapot)
 		return
 	}
+	if o.Grams == 666 {
+		panic("cursed")
+	}
 	_ = json.NewEncoder(w).Encode(o) // at reply
 }
 
@@ -70,7 +73,7 @@ func surcharge(o *order) {
 }
 
 func quote(ctx context.Context, grams *wrapperspb.StringValue) (*wrapperspb.StringValue, error) {
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address("back")+"/price?grams="+grams.Value, nil)
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address("back")+"/price?grams="+grams.Value, nil)
 	response, err := http.DefaultClient.Do(request) // at middle-call
 	if err != nil {
 		return nil, err

@@ -26,6 +26,8 @@ import (
 	"syscall"
 	"time"
 	"unsafe"
+
+	"google.golang.org/grpc/codes"
 )
 
 // Each try does one thing on the line that bears its name. A test stops at the line "try", where the real request then ends.
@@ -110,8 +112,9 @@ var tries = map[string]func() int{
 		<-ctx.Done()
 		return len(time.Now().Format(time.DateOnly)) + bytes.Count(debug.Stack(), []byte("main.try("))
 	},
-	"punned": func() int { cell := newCell(); return *(*int)(unsafe.Pointer(&cell)) }, // at punned
-	"hashed": func() int { return int(maphash.Comparable(seed, newCell())) },          // at hashed
+	"punned":  func() int { cell := newCell(); return *(*int)(unsafe.Pointer(&cell)) }, // at punned
+	"library": func() int { return *newCell() + len(codes.Code(len(role)).String()) },  // at library
+	"hashed":  func() int { return int(maphash.Comparable(seed, newCell())) },          // at hashed
 
 	"file":    func() int { return failed(os.WriteFile(filepath.Join(dir, "escaped"), nil, 0o600)) }, // at file
 	"command": func() int { return failed(exec.Command("/bin/touch", filepath.Join(dir, "escaped")).Run()) },
