@@ -169,3 +169,12 @@ func TestAHitNamesAHostThatOffersALaterPassAndHasAnEarlierOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAHitShowsNoNumberThatWasGivenOutOfOrder(t *testing.T) {
+	f, stored := newFleet(t, ">= 1", 0), passAt(2, 1)
+	stored.Record.Waits.IsKeyed = true
+	f.report("b", hitcount.Report{Epoch: 20, Wanted: 1, Keyed: 1}, stored)
+	if hits := f.listed(); len(hits) != 1 || hits[0].Number != 0 {
+		t.Errorf("the hits are %+v", hits)
+	}
+}

@@ -410,8 +410,8 @@ func (w *write) number(c *call, p hostapi.WaitingPass, s hitcount.Standing) bool
 		w.book.Void(epoch, place)
 		return true
 	}
-	var overtakenHost string
-	if w.book.OrderMatters() && w.marks.WasOvertaken(c.host, at) {
+	isOrdered, overtakenHost := w.book.OrderMatters(), ""
+	if isOrdered && w.marks.WasOvertaken(c.host, at) {
 		overtakenHost = c.host
 	}
 	hit, ok := w.book.Number(hitcount.Pass{Epoch: epoch, Place: place, Time: at, Held: p.Held})
@@ -419,7 +419,11 @@ func (w *write) number(c *call, p hostapi.WaitingPass, s hitcount.Standing) bool
 	case !ok:
 		return false
 	case hit != 0:
-		w.list(c, p, hit, doubtOf(s, overtakenHost))
+		shown := hit
+		if !isOrdered { // no watermark was awaited, so the number need not be its place
+			shown = 0
+		}
+		w.list(c, p, shown, doubtOf(s, overtakenHost))
 		c.met = append(c.met, hitcount.Span{First: place, Last: place, Number: hit})
 		if p.Held && overtakenHost == "" && len(s.Missing()) > 0 {
 			w.marks.Doubt(id, at, s.Missing(), time.Now())
