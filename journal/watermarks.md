@@ -38,6 +38,7 @@ Giving every pass its place as it leaves its ring, and voiding those that fail t
 - A host with a share was taken to be complete, so its passes past the share could be overtaken with no mark. The simulator showed that once it had shares, in 1 of 120 seeds. Any host whose watermark is short of a counted pass now counts as overtaken.
 - A model tester found three more. A failing request often stops waiting just before its ruling comes, and such a hit kept its first doubt though every host had answered. A host that offered one pass was not named for an earlier one that waited for a reader.
   And a cleared count named no host that had yet to call.
+  The second fix first read the host's latest watermark, which may be an answer about the very passes that it offers. That marked right hits, and `TestHitCountsAreExactOnAFullDisk` failed once. It now reads the request's own.
 - A watermark only rises, so one from a wrong clock switched the rule off for as long as the fleet's lag. The simulator has no lag, and a model tester's real fleet, 35 s behind, showed 26 wrong hits with no mark.
   A rebooted host reported before it had the fleet's clock. And a new leader dated its questions before it had learnt the lag, which put every host's watermark up to 39 s ahead.
   A host now gives no time until it has the clock, and a leader that is still learning takes the time from the report. Capping a watermark by the leader's clock would have mended only the first.

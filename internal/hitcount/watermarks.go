@@ -220,10 +220,6 @@ func (w *Watermarks) Check(q Query, now time.Time) (s Standing) {
 	for _, m := range w.marks {
 		switch first := m.firstWaiting(); {
 		case q.Offering[m.Name]:
-			// Its untested passes will take places behind those that it offers, so waiting would not help.
-			if m.Untested > 0 && m.Since > AnyTime && m.Since+int64(Skew) < q.Time {
-				s.HeldUp = append(s.HeldUp, m.Name)
-			}
 		case m.isUnheard && now.Before(w.rejoinEnds):
 			s.await(m, w.rejoinEnds)
 			s.LacksWord = true

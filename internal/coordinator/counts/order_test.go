@@ -178,3 +178,28 @@ func TestAHitShowsNoNumberThatWasGivenOutOfOrder(t *testing.T) {
 		t.Errorf("the hits are %+v", hits)
 	}
 }
+
+// Host a answers while its request waits, so its answer tells of the very passes that the request offers.
+func TestAnAnswerAboutOfferedPassesCausesNoDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, "", 3)
+		f.logOnAllHosts()
+		f.fleet.AskWaiting = func(_ context.Context, host string, _ int) (word hostapi.Waiting, _ error) {
+			if time.Sleep(time.Second); host == "a" {
+				word = hostapi.Waiting{Epoch: 10, Serial: time.Now().UnixNano(), Watermark: hitcount.Watermark{Since: int64(time.Second), Untested: 2}}
+			}
+			return word, nil
+		}
+		f.hosts = append(f.hosts, "c") // which keeps both requests waiting until the answers have come
+		go f.tell("b", 2, 0, hitcount.Report{Epoch: 20, Wanted: 1}, passAt(2, 1))
+		time.Sleep(time.Second / 2)
+		f.tell("a", 3, 0, hitcount.Report{Epoch: 10, Wanted: 2}, passAt(1, 1), passAt(3, 2))
+		time.Sleep(hitcount.AskTime)
+		f.expect("1", "2", "3")
+		for _, hit := range f.listed() {
+			if hit.Doubt != "" {
+				t.Errorf("hit %s has the doubt %q", hit.ID, hit.Doubt)
+			}
+		}
+	})
+}

@@ -386,6 +386,11 @@ func (w *write) numberInTurn() {
 			w.blockedBy, w.standing = aWatermark, s
 			return
 		}
+		for _, other := range offering {
+			if other.hasUntestedBefore(c.Passes[0].Record.Time) && w.book.OrderMatters() {
+				s.HeldUp = append(s.HeldUp, other.host)
+			}
+		}
 		if !w.number(c, c.Passes[0], s) {
 			w.blockedBy = aShare
 			return
@@ -395,6 +400,11 @@ func (w *write) numberInTurn() {
 			delete(hosts, c.host)
 		}
 	}
+}
+
+// hasUntestedBefore reports whether a call's host has such a pass. It will take a place behind those that the call offers, so waiting would not help.
+func (c *call) hasUntestedBefore(pass time.Time) bool {
+	return c.Watermark.Untested > 0 && c.Watermark.Since > hitcount.AnyTime && c.Watermark.Since < pass.Add(-hitcount.Skew).UnixNano()
 }
 
 // number gives a pass its verdict. It reports false if shares must come back first.
