@@ -120,6 +120,9 @@ func checkKeptContext(f *tiesFleet) {
 	}
 	f.Admin.Do("continue")
 	answer()
+	rig.Until(f.t, "the turn's pass and its child's are undecided", func() bool {
+		return rig.Ask[api.BreakpointList](f.Admin, "breakpoints").Breakpoints[0].Undecided == 2
+	})
 }
 
 func checkOthersJob(f *tiesFleet) {

@@ -2,7 +2,9 @@ package losses
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
@@ -41,4 +43,21 @@ func TestNextAgentGoesOnFromTheLossesThatWereTold(t *testing.T) {
 	if another := open(); another.HasRuns() || len(another.savedFaults) > 0 {
 		t.Errorf("another fleet has the counts %+v", another.counts)
 	}
+}
+
+// An agent that is killed has no time to flush.
+func TestALossIsSavedAndToldUnasked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, told := members.RunDir(filepath.Join(t.TempDir(), "run")), make(chan bool, 1)
+		orders := hostapi.Orders{Intents: hostapi.Registry[hostapi.Intent]{}.With(1, hostapi.Intent{})}
+		agent := func() *Table { return must.Get(Open(dir, orders, func() { told <- true }, time.Now)) }
+		first := agent()
+		first.StartedUnarmed(1)
+		if time.Sleep(2 * lossDelay); len(told) != 1 || len(first.FaultsAt(1)) != 1 {
+			t.Errorf("the agent has told %d times of %v", len(told), first.FaultsAt(1))
+		}
+		if len(agent().FaultsAt(1)) != 1 {
+			t.Error("the count is never saved")
+		}
+	})
 }

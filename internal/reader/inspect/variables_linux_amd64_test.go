@@ -252,6 +252,22 @@ func TestRangeBodySeesOuterVariables(t *testing.T) {
 	}
 }
 
+// A plain optimised build has no record of which call made the body, so it refuses the variables that the body has not captured.
+func TestRangeBodyOfAPlainBuildSeesWhatItCaptured(t *testing.T) {
+	t.Parallel()
+	for _, at := range []string{"loop", "inLoop"} {
+		x := start(t, optimised)
+		x.arm(trap.Stop, mark(at), "i == 2")
+		x.send("loop", 4)
+		hit, _ := x.next()
+		body := frameOf(t, x.frames(hit), "main.loop-range1")
+		x.expectShown(body.Place, map[string]string{"i": "2", "sum": "10", "outer": "!outer is optimised away"})
+		equal(t, "i", variable(body.Locals, "i").Value, "2")
+		equal(t, "sum", variable(body.Locals, "sum").Value, "10")
+		equal(t, "variables", len(body.Locals), 2)
+	}
+}
+
 func TestSet(t *testing.T) {
 	eachBuild(t, func(t *testing.T, x *subject) {
 		hit := x.stopAt(mark("double"), "change", 5)
