@@ -282,8 +282,10 @@ func TestBreakpointsAndStepsStayInATicketsGroups(t *testing.T) {
 
 	// A colleague's private step in the caller is of no use to the user, whose own copy has no such process.
 	own := rig.Ask[api.CopyStep](c.user, "stepout", "--hit", c.snapshot(c.user, "middle", "tax", "--snapshot").ID).Hit.ID
-	if hit := rig.Ask[api.CopyStep](c.user, "stepout", "--hit", own).Hit; hit.Group != "middle" || !strings.Contains(hit.Note, "leaves out the group of its caller front") {
+	if hit := rig.Ask[api.CopyStep](c.user, "stepout", "--hit", own).Hit; hit.Group != "middle" || !strings.Contains(hit.Note, "leaves out the group of its caller (front)") {
 		t.Errorf("a private step out of the handler ended in %s, with the note %q", hit.Group, hit.Note)
+	} else if shared := rig.Ask[api.Stack](c.Admin, "stack", "--hit", hit.ID).Hit; shared.Group != "middle" || shared.Line != hit.Line {
+		t.Errorf("for a colleague with every group, its id leads to %+v", shared)
 	}
 	if out := rig.Ask[api.CopyStep](c.Admin, "stepout", "--hit", own); out.Hit.Group == "front" { // unless the caller was on a core
 		c.user.Refused("a step that leads through front is not allowed", "stack", "--hit", out.Hit.ID)

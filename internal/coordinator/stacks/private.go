@@ -60,9 +60,6 @@ func (c *Service) StepCopy(ctx context.Context, request api.CopyStepRequest) (ap
 		}
 	}
 	step, err := s.askCopy(ctx, s.path, ask)
-	if err != nil && request.Kind == api.StepRemote {
-		err = s.mayNeedLeftOut(err)
-	}
 	if err != nil {
 		return api.CopyStep{}, err
 	}

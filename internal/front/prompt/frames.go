@@ -196,6 +196,8 @@ func (p *prompt) goroutine(ctx context.Context, args string) (err error) {
 			if process, err = p.oneProcess(ctx, process); err != nil {
 				return err
 			}
+		} else if _, err := api.Eval.Call(ctx, p.session.Client, api.EvalRequest{Scope: api.Scope{Hit: p.scope.Hit, Process: process}, Expr: "0"}); err != nil {
+			return err // only the coordinator knows which processes can be read at a hit
 		}
 		p.choose(api.Scope{Hit: p.scope.Hit, Process: process})
 		p.out.Linef("`print` now reads the globals of %s.", process)

@@ -16,6 +16,13 @@ type cutOff string
 
 func (c cutOff) Error() string { return cannotGoOn(string(c)).Error() }
 
+// A closedCaller is the name of one whose group the user's ticket leaves out.
+type closedCaller string
+
+func (c closedCaller) Error() string {
+	return cannotGoOn("the handler has returned, and your ticket leaves out the group of its caller " + string(c)).Error()
+}
+
 // runOut runs the copy until the request has nothing more to do in its process.
 func (r *runner) runOut() error {
 	if _, err := r.run(interp.Course{}, whileServing); err != nil || slices.ContainsFunc(r.copy.Output, isReply) {
@@ -46,7 +53,7 @@ func (r *runner) goUp(then func(*runner) (*position, error)) (to *position, err 
 	case r.caller.IsZero():
 		return nil, cutOff("the request has ended, and no caller of it is known")
 	case leftOut >= 0:
-		return nil, cutOff("the handler has returned, and your ticket leaves out the group of its caller " + r.LeftOut[leftOut].Name)
+		return nil, closedCaller(r.LeftOut[leftOut].Name)
 	case !isKept:
 		return nil, cutOff("the handler has returned, and its caller is not in the snapshot")
 	case r.isForwarded:

@@ -14,6 +14,9 @@ import (
 // A move is one part of a path.
 type move struct {
 	kind api.StepKind // a kind of statementSteps, api.StepUntil or api.StepSet
+	// stays keeps one of statementSteps from going on in a caller, as its user could not. So its id leads to the same place for everyone.
+	// Its letter is then a capital.
+	stays bool
 
 	// An api.StepUntil goes up through some callers, and then to a tick of that copy. Depth and line are those of a target.Thread.
 	callers     int
@@ -69,6 +72,9 @@ func (m move) String() string {
 		return fmt.Sprintf("w%s_%s_%s_%s", number(m.goroutine), number(m.depth), number(m.line), text)
 	}
 	for letter, kind := range statementSteps {
+		if kind == m.kind && m.stays {
+			return strings.ToUpper(string(letter))
+		}
 		if kind == m.kind {
 			return string(letter)
 		}
@@ -127,7 +133,9 @@ func parseMove(word string) (m move, count int, ok bool) {
 		m.expr, m.value, _ = strings.Cut(string(text), "\x00")
 		ok = ok && err == nil
 	default:
-		if m.kind, ok = statementSteps[word[0]]; ok && len(word) > 1 {
+		letter := strings.ToLower(word[:1])[0]
+		m.stays = letter != word[0]
+		if m.kind, ok = statementSteps[letter]; ok && len(word) > 1 {
 			count, err := strconv.Atoi(word[1:])
 			return m, count, err == nil && count > 1
 		}

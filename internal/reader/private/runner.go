@@ -29,6 +29,8 @@ type runner struct {
 	guide    *guide        // nil until it is needed
 	// written counts the copy's writes that are in the output, or were before the move.
 	written int
+	// stays is as in the move that it makes.
+	stays bool
 	// looks counts the goroutines that were unwound since work was last charged.
 	looks int
 	// waited is how long the move has waited for timers.

@@ -103,12 +103,17 @@ type arrival struct {
 	// hasRun says that the command has made the last of the moves, and so that its output is news.
 	hasRun   bool
 	was, now *api.Variable
+	// closed names the caller that the command has stopped short of, if any.
+	closed string
 }
 
 func (a *arrival) describe() readerapi.CopyStep {
 	hit := api.Hit{
 		File: a.frame.File, Line: a.frame.Line, Function: a.frame.Function, Goroutine: a.frame.Place.Goroutine, LineInferred: a.frame.LineInferred,
 		Note: join(a.note, a.end), Returned: a.returned,
+	}
+	if a.closed != "" {
+		hit.Note += " (" + a.closed + ")"
 	}
 	if hit.Basis, hit.Edge = a.shownBasis(); hit.Basis != api.Predicted {
 		hit.Edge = ""
@@ -131,7 +136,13 @@ func join(first, second string) string {
 func (w *walker) step(moves []move, at *position, step api.CopyStepRequest, place api.Place) (*arrival, error) {
 	switch step.Kind {
 	case api.StepOver, api.StepInto, api.StepOut, api.StepLibraries:
-		return w.arrive(moves, move{kind: step.Kind})
+		to, err := w.arrive(moves, move{kind: step.Kind})
+		if closed, isClosed := errors.AsType[closedCaller](err); isClosed {
+			if to, err = w.arrive(moves, move{kind: step.Kind, stays: true}); err == nil {
+				to.closed = string(closed)
+			}
+		}
+		return to, err
 	case api.StepRemote:
 		return nil, errors.New("a private step cannot enter a call, since the snapshot was taken before its callee had it: take a snapshot in the callee")
 	case api.StepUntil:
@@ -210,6 +221,7 @@ func (w *walker) make(from *position, m move) (*position, error) {
 		case api.StepSet:
 			return r.assign(m)
 		}
+		r.stays = m.stays
 		return r.step(m.kind)
 	})
 }

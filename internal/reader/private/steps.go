@@ -64,6 +64,9 @@ func (r *runner) leave() (*position, error) {
 	if r.caller.IsZero() {
 		return r.finish(api.LeftOwnCode)
 	}
+	if r.stays {
+		return r.finish("the handler has returned, and the ticket that took this step leaves out the group of its caller")
+	}
 	here, written := r.clone(r.position), r.written
 	to, err := r.goUp(stepInCaller(r.caller))
 	if why, isCutOff := errors.AsType[cutOff](err); isCutOff {
