@@ -152,20 +152,30 @@ func (w Words) quoted(piece string) string {
 var (
 	// Each of these has a name and then a value as its groups.
 	assigned = lazy.Regexp(`([\w.-]+)(?:\s*!?==?\s*(?:"([^"]+)|'([^']+))|=((?:(?i:bearer|basic) )?[^\s&;,"'(?]+))`)
-	header   = lazy.Regexp(`\n([\w-]+): ([^\r\n(][^\r\n]*)`)
+	header   = lazy.Regexp(`\n[ \t-]*([\w-]+): ([^\r\n(][^\r\n]*)|^([\w-]+): ([^\s(]+)\r?(?m:$)`)
+	// formatted is a field as %+v writes it, or a map's entry.
+	formatted = lazy.Regexp(`[{\[ ](\w+):([^\s}\]"(/][^\s}\]]*)`)
 	// These have only a value.
 	userPassword = lazy.Regexp(`://[^\s/:@"]*:([^\s/"]+)@|[\w.-]:([^\s:"]+)@(?:tcp|unix)\(`)
-	bearer       = lazy.Regexp(`Bearer ([\w.~+/=-]{8,})`)
+	// cutPassword is one in an address that was cut short before its @. A port has only digits.
+	cutPassword = lazy.Regexp(`://[^\s/:@"\[]*:([^\s/"@]*[^\s/"@\d.][^\s/"@]*?)\.\.\.(?:\+\d+ more|$)`)
+	bearer      = lazy.Regexp(`Bearer ([\w.~+/=-]{8,})`)
 	// counted is a value that is no credential, as in max_tokens=100.
 	counted = lazy.Regexp(`^(\d{1,4}|true|false)$`)
 )
 
-// text masks a text that a service made: in it, printed values, JSON, NAME=VALUE, HTTP headers, and passwords in addresses.
+// text masks a text that a service made: in it, printed values, JSON, NAME=VALUE, lines of headers or YAML, and passwords in addresses.
 func (w Words) text(text string) string {
 	text = w.line(text, false)
 	isNamed := func(groups []string) bool { return w.mark(groups[0]) && !counted().MatchString(groups[1]) }
 	if strings.Contains(text, "\n") {
 		text = maskLastGroup(header().FindAllStringSubmatchIndex, text, isNamed)
+	}
+	if strings.Contains(text, "{") || strings.Contains(text, "map[") {
+		text = maskLastGroup(formatted().FindAllStringSubmatchIndex, text, isNamed)
+	}
+	if strings.Contains(text, "...") {
+		text = maskLastGroup(cutPassword().FindAllStringSubmatchIndex, text, func([]string) bool { return w.mark("password") })
 	}
 	if strings.Contains(text, "=") {
 		text = maskLastGroup(assigned().FindAllStringSubmatchIndex, text, isNamed)

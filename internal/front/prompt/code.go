@@ -147,6 +147,9 @@ func (p *prompt) goMembers(ctx context.Context, group string) ([]api.Process, er
 			members = append(members, process)
 		}
 	}
+	if !status.Groups.Allow(group) {
+		return nil, status.Groups.Refuse(fmt.Sprintf("group %.40q", group))
+	}
 	if len(members) == 0 {
 		return nil, fmt.Errorf("no Go program runs in a group %.40q%s", group, suggest.Hint(group, others))
 	}

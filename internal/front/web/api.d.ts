@@ -1,12 +1,12 @@
 // The parts of internal/api that the page uses.
 
-interface User { name: string; role: string }
+interface User { name: string; role: string; groups?: string }
 interface Hold { owner: string; reason: string; expires: string }
 interface Hit {
   id: string; breakpoint: number; process: string; group: string; host: string;
   file: string; line: number; function: string; owner: string;
   kind: "stop" | "capture" | "log" | "snapshot" | "step" | "undecided"; time: string; message?: string; inferred?: boolean; note?: string; warning?: string; trace?: string;
-  returned?: Variable[]; error?: string; passes?: number; until?: string;
+  returned?: Variable[]; not_allowed?: boolean; error?: string; passes?: number; until?: string;
 }
 interface FleetState {
   version: number; state: "running" | "paused"; stop: number;

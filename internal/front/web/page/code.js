@@ -30,12 +30,15 @@ export const codeView = (asked) => show(ask("status", "status", {}, statusEveryM
   const silent = new Set(hosts?.filter((host) => host.silent).map((host) => host.name));
   const member = members.find((p) => !silent.has(p.host) && !p.may_exec) ?? members.at(0);
   const hits = hitList({ owner: session.user?.name }, listedHits, true); // a breakpoint that is set here may hit in any group
+  const allowed = session.user?.groups;
+  const whyNone = allowed && asked && !allowed.split(",").includes(asked)
+    ? `This group is not allowed: your ticket is only for the groups ${allowed}.` : "This group has no Go process now, so its code cannot be read.";
   /** @param {Event} event */
   const onchange = (event) => location.assign(link("code", /** @type {HTMLSelectElement} */ (event.target).value));
   return el("div", { id: "code" },
     panel("Files", el("select", { ariaLabel: "Group", value: asked, onchange }, [...new Set([...groups, asked])].map((name) => el("option", { key: name }, name))),
       member && fileList(member)),
-    member ? filePanel(member, new Set(members.map(({ build }) => build)).size) : panel(asked, null, failure("This group has no Go process now, so its code cannot be read.")),
+    member ? filePanel(member, new Set(members.map(({ build }) => build)).size) : panel(asked, null, failure(whyNone)),
     el("div", "side",
       panel("Breakpoints", null, breakpointList(({ group }) => group === asked || group === "*", true)),
       panel("Your hits", hits.remark, hits.list)));

@@ -21,8 +21,8 @@ export const failureAt = (place) => failures.get(place.function);
 /** @param {string} name with its import path */
 export const shortFunction = (name) => name.replace(/^[^([]*\//, "");
 
-/** @param {{file?: string, line?: number}} place */
-export const position = ({ file = "?", line = 0 }) => `${file.split("/").slice(-2).join("/")}:${line}`;
+/** @param {{file?: string, line?: number, not_allowed?: boolean}} place */
+export const position = ({ file = "?", line = 0, not_allowed }) => (not_allowed ? "(not allowed)" : `${file.split("/").slice(-2).join("/")}:${line}`);
 
 /** @param {number} seconds */
 export function duration(seconds) {
