@@ -52,3 +52,5 @@ No speed was measured. A ticket with no groups costs one comparison in the guard
 | `status` named a line in a closed group | A failed step's notice has its destination. A ticket with groups gets the notice with no reason. |
 | A private step that stopped short of a closed caller had an id that colleagues could not read | The same moves led them on into the caller. The id now says that the move stays in its process. |
 | A step at the end of a handler lost the stop, if the caller was closed | It was failed, as for a lost host. It now ends where it is, as with no caller. |
+
+Groups and masks added about 1648 lines of Go outside tests, and removed about 148. The cost of masking a reply was not measured.

@@ -89,6 +89,7 @@ func TestEachKindOfReplyIsMaskedInACopy(t *testing.T) {
 		api.Variable{Name: shown, Children: []api.Variable{{Name: "key", Dynamic: "main.tokenKey"}, {Name: "val", Value: token.Value}}},
 		api.Variable{Name: shown, Raw: &api.RawValue{Kind: reflect.Struct, Parts: []api.RawValue{rawText("Name", "cookie"), rawText("Value", hidden)}}},
 		api.Hit{Function: shown, Returned: []api.Variable{{Name: "~r0", Result: "token", Value: token.Value}}},
+		api.Variable{Value: `"visible hunter2"`, Readable: true, Children: []api.Variable{token}},
 		api.RequestList{Requests: []api.Request{{Operation: "GET /visible?token=hunter2"}}},
 		api.CopyStep{Was: &token, Output: []api.Output{{Text: "visible\nSet-Cookie: s=hunter2"}}},
 	} {

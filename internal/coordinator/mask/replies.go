@@ -106,6 +106,12 @@ func (m masker) value(v api.Variable, isMarked bool) api.Variable {
 	if v.Value = m.line(v.Value, isMarked); isMarked && v.Type == "uint8" && strings.HasPrefix(v.Name, "[") {
 		v.Value = api.Masked
 	}
+	for _, child := range v.Children {
+		const shortest = len(`"1234"`)                                                                 // a shorter text may be any word's part
+		if v.Readable && m.mark(child.Name) && len(child.Value) >= shortest && child.Value[0] == '"' { // an error's message may repeat its field
+			v.Value = strings.ReplaceAll(v.Value, child.Value[1:len(child.Value)-1], api.Masked)
+		}
+	}
 	v.Masked = v.Value != before
 	hasMarkedKey := slices.ContainsFunc(v.Children, func(child api.Variable) bool { return isPairsKey(child.Name) && m.mark(child.Dynamic+" "+child.Value) })
 	v.Children = each(v.Children, func(child api.Variable) api.Variable {
