@@ -28,6 +28,7 @@ The other default was not measured for these. Each is off because it needs a fac
 | `run --or-outside`, which is hidden | A service would start on real time, and notice the next pause. A cluster's plugin turns this on, since its controller names such pods. |
 | The chart's `withoutWebhook: Refuse` | An outage of a debugger would block its users' rollouts. |
 | The chart's `wholeFleetTickets` | Every user with a role could read namespaces in which they may not exec. |
+| The chart's `uninstallHook` | A rendering that kubectl applies would [uninstall lull at once](bugs/applied-rendering-uninstalls-itself.md). |
 | The chart's `storage.nodeDisk` | Under `helm template`, coordinators would [lose their state with their nodes](bugs/template-picks-node-disk.md) in a cluster that has volumes. |
 | `lull-kube`'s `--founder` | Three new coordinators could each found a fleet. |
 | `break --force` | A hit could [kill a service](bugs/own-syscall-blocks-trap.md). |

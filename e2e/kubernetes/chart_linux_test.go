@@ -7,10 +7,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
+	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/yaml"
+
 	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/base/must"
 )
 
 // This release of Helm renders a chart with no more of a cluster than the chart's own lookups.
@@ -66,6 +71,28 @@ func TestWithNoClusterTheChartClaimsVolumesAndIsAlwaysTheSame(t *testing.T) {
 	}
 	if out, err := render(t, "--set=storage.nodeDisk=true"); err != nil || strings.Count(out, nodesDisk) != 3 {
 		t.Errorf("the coordinators do not get the nodes' disks when told to: %v\n%.500s", err, out)
+	}
+}
+
+// kubectl knows nothing of Helm's hooks, or of the release's namespace.
+func TestARenderingCanBeAppliedAsItIs(t *testing.T) {
+	out, err := render(t)
+	if err != nil {
+		t.Fatalf("%v:\n%.500s", err, out)
+	}
+	clusterWide := []string{"ClusterRole", "ClusterRoleBinding", "CustomResourceDefinition", "MutatingWebhookConfiguration", "ValidatingAdmissionPolicy", "ValidatingAdmissionPolicyBinding"}
+	for document := range strings.SplitSeq(out, "\n---\n") {
+		var object meta.PartialObjectMetadata
+		must.Succeed(t, yaml.Unmarshal([]byte(document), &object))
+		if object.Annotations["helm.sh/hook"] != "" {
+			t.Errorf("the %s %s would run at once", object.Kind, object.Name)
+		}
+		if object.Kind != "" && (object.Namespace == "lull") == slices.Contains(clusterWide, object.Kind) {
+			t.Errorf("the %s %s has the namespace %q", object.Kind, object.Name, object.Namespace)
+		}
+	}
+	if out, err := renderUpgrade(t, "abc", "", "image=lull:new"); err != nil || !strings.Contains(out, "helm.sh/hook: pre-delete") {
+		t.Errorf("a release of Helm's own lacks the hook that uninstalls it: %v\n%.500s", err, out)
 	}
 }
 

@@ -50,10 +50,17 @@ func connect(t *testing.T) cluster {
 	return c
 }
 
+// loadLull builds lull's image from a source tree, and gives it to every node.
+func (c cluster) loadLull(source, name string) {
+	c.Helper()
+	archive := filepath.Join(c.dir, strings.ReplaceAll(name, ":", "-")+".tar")
+	c.run(source+"/scripts/image", archive, name)
+	c.run("scripts/cluster", "load", archive)
+}
+
 // install builds lull's image, installs the chart, and logs in.
 func (c cluster) install(values ...string) {
-	c.run("scripts/image", c.dir+"/lull.tar")
-	c.run("scripts/cluster", "load", c.dir+"/lull.tar")
+	c.loadLull(repository, "lull:dev")
 	c.inside(slices.Concat([]string{"helm", "upgrade", "--install", "lull", "deploy/helm/lull", "--namespace=lull", "--create-namespace", "--wait"}, values)...)
 	c.lull("login", "--kubernetes")
 	c.expectNoRestarts("lull")

@@ -289,20 +289,24 @@ func upgrade(c cluster) {
 	id := decode[api.Breakpoint](c, c.lull("break", "--json", "pricing", "main.listen", "--capture")).ID
 	c.inside("helm", "upgrade", "lull", "deploy/helm/lull", "--namespace=lull", "--set=coordinatorOptions={--hold-limit=14m},longestPause=30m", "--wait")
 	c.awaitRollouts("lull", "statefulset/lull-a", "statefulset/lull-b", "statefulset/lull-c", "deployment/lull-control")
-	c.await("three coordinators to be ready", func() bool {
-		s := c.status()
-		return stopsAreOn(s) && len(s.Coordinators) == 3 && !slices.ContainsFunc(s.Coordinators, func(c api.Coordinator) bool { return !c.Ready })
-	})
+	c.awaitCoordinators()
 	c.lull("clear", fmt.Sprint(id))
 	c.expectNoHarm()
 }
 
+// addUser makes a service account, and returns the environment of its laptop.
+func (c cluster) addUser(name string) []string {
+	c.Helper()
+	c.kubectl("create", "serviceaccount", name)
+	home := c.dir + "/" + name
+	must.Succeed(c, os.WriteFile(home+".yaml", []byte(c.kubectl("config", "view", "--flatten")), 0o600))
+	env := []string{"USER_KUBECONFIG=" + home + ".yaml", "LULL_HOME=" + home}
+	c.with(env...).kubectl("config", "set-credentials", "admin", "--token", strings.TrimSpace(c.kubectl("create", "token", name)))
+	return env
+}
+
 func logIn(c cluster) {
-	c.kubectl("create", "serviceaccount", "ada")
-	config := c.dir + "/ada.yaml"
-	must.Succeed(c, os.WriteFile(config, []byte(c.kubectl("config", "view", "--flatten")), 0o600))
-	ada := c.with("USER_KUBECONFIG="+config, "LULL_HOME="+c.dir+"/ada")
-	ada.kubectl("config", "set-credentials", "admin", "--token", strings.TrimSpace(c.kubectl("create", "token", "ada")))
+	ada := c.with(c.addUser("ada")...)
 	refused := func(want string, _ string, err error) {
 		c.Helper()
 		if err == nil || !strings.Contains(err.Error(), want) {

@@ -30,6 +30,10 @@ withoutWebhook: Start
 # Turn it on if one team has the whole cluster, and its engineers have no right to exec. See journal/access.md.
 wholeFleetTickets: false
 
+# Have `helm template` print the Job that removes lull, which `helm install` always keeps for later. It is off because `kubectl apply` would run it at once.
+# Turn it on if your GitOps tool keeps Helm's pre-delete hooks until the end. See journal/switches.md.
+uninstallHook: false
+
 clusterDomain: cluster.local
 # These place the coordinators, the readers and the controller. An agent runs on every node.
 nodeSelector: {}

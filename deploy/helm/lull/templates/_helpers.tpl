@@ -34,13 +34,14 @@ tolerations: {{ toJson .Values.tolerations }}
 {name: {{ index . 0 }}, valueFrom: {fieldRef: {fieldPath: {{ index . 1 }}}}}
 {{- end }}
 
-{{/* A service account with rights in the cluster and in lull's namespace: (dict "name" "namespace" "cluster" "own" ["annotations"]). */}}
+{{/* A service account with rights in the cluster and in lull's namespace: (dict "name" "namespace" "cluster" "own"). */}}
 {{- define "lull.account" -}}
-{{- $metadata := pick . "name" "annotations" | toJson -}}
+{{- $own := pick . "name" "namespace" | toJson -}}
 apiVersion: v1
 kind: ServiceAccount
-metadata: {{ $metadata }}
+metadata: {{ $own }}
 {{- range $kind, $rules := dict "ClusterRole" .cluster "Role" .own }}
+{{- $metadata := ternary $own (pick $ "name" | toJson) (eq $kind "Role") }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: {{ $kind }}

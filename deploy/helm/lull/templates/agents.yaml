@@ -3,7 +3,7 @@
 ---
 apiVersion: apps/v1
 kind: DaemonSet
-metadata: {name: lull-agent}
+metadata: {name: lull-agent, namespace: {{ quote $.Release.Namespace }}}
 spec:
   selector: {matchLabels: {lull.example/part: agent}}
   template:
@@ -52,7 +52,7 @@ spec:
 # An arm64 node has no agent, but its enrolled pods' grace periods are lengthened too, and must be ended.
 apiVersion: apps/v1
 kind: DaemonSet
-metadata: {name: lull-grace}
+metadata: {name: lull-grace, namespace: {{ quote $.Release.Namespace }}}
 spec:
   selector: {matchLabels: {lull.example/part: grace}}
   template:

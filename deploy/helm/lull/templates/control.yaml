@@ -5,7 +5,7 @@
 {{- with get $tls "tls.crt" }}{{ $trust = printf "caBundle: %s, " . }}{{ end }}
 apiVersion: v1
 kind: Secret
-metadata: {name: lull-certificate}
+metadata: {name: lull-certificate, namespace: {{ quote $.Release.Namespace }}}
 {{- with $tls }}
 data: {{ toJson . }}
 {{- end }}
@@ -13,11 +13,11 @@ data: {{ toJson . }}
 # The controller fills these two.
 apiVersion: v1
 kind: ConfigMap
-metadata: {name: lull-users}
+metadata: {name: lull-users, namespace: {{ quote $.Release.Namespace }}}
 ---
 apiVersion: v1
 kind: ConfigMap
-metadata: {name: lull-nodes}
+metadata: {name: lull-nodes, namespace: {{ quote $.Release.Namespace }}}
 ---
 {{ include "lull.account" (dict "name" "lull-control" "namespace" $namespace
   "cluster" `
@@ -36,14 +36,14 @@ metadata: {name: lull-nodes}
 ---
 apiVersion: v1
 kind: Service
-metadata: {name: lull-webhook}
+metadata: {name: lull-webhook, namespace: {{ quote $.Release.Namespace }}}
 spec:
   selector: {lull.example/part: control}
   ports: [{port: 443, targetPort: 8443}]
 ---
 apiVersion: apps/v1
 kind: Deployment
-metadata: {name: lull-control}
+metadata: {name: lull-control, namespace: {{ quote $.Release.Namespace }}}
 spec:
   replicas: 3
   selector: {matchLabels: {lull.example/part: control}}

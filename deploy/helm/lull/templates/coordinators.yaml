@@ -42,7 +42,7 @@
 # The first coordinator fills this.
 apiVersion: v1
 kind: Secret
-metadata: {name: lull-tickets}
+metadata: {name: lull-tickets, namespace: {{ quote $.Release.Namespace }}}
 ---
 {{ include "lull.account" (dict "name" "lull-coordinator" "namespace" .Release.Namespace
   "cluster" (printf `[{apiGroups: [""], resources: [nodes], verbs: [get%s]}]` (ternary ", list, patch" "" (not $claims)))
@@ -52,7 +52,7 @@ metadata: {name: lull-tickets}
 ---
 apiVersion: v1
 kind: Service
-metadata: {name: lull}
+metadata: {name: lull, namespace: {{ quote $.Release.Namespace }}}
 spec:
   clusterIP: None # the clock's datagrams should not pass through a proxy
   publishNotReadyAddresses: true
@@ -64,7 +64,7 @@ spec:
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
-metadata: {name: lull-coordinators}
+metadata: {name: lull-coordinators, namespace: {{ quote $.Release.Namespace }}}
 spec:
   minAvailable: {{ min $count 2 }}
   selector: {matchLabels: {lull.example/part: coordinator}}
@@ -80,6 +80,7 @@ apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: lull-{{ $name }}
+  namespace: {{ quote $.Release.Namespace }}
   labels: {lull.example/part: coordinator}
 spec:
   serviceName: lull

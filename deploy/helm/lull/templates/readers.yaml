@@ -1,6 +1,6 @@
 apiVersion: apps/v1
 kind: Deployment
-metadata: {name: lull-reader}
+metadata: {name: lull-reader, namespace: {{ quote $.Release.Namespace }}}
 spec:
   replicas: {{ .Values.readers }}
   selector: {matchLabels: {lull.example/part: reader}}

@@ -1,3 +1,5 @@
+{{- /* `helm template` prints hooks like any other object, and kubectl would run this one at once. It alone sees no cluster. */}}
+{{- if or .Values.uninstallHook (lookup "v1" "Node" "" "") }}
 {{ include "lull.account" (dict "name" "lull-uninstall" "namespace" .Release.Namespace
   "cluster" `
   - {apiGroups: [""], resources: [nodes], verbs: [list, patch]}
@@ -12,6 +14,7 @@ apiVersion: batch/v1
 kind: Job
 metadata:
   name: lull-uninstall
+  namespace: {{ quote $.Release.Namespace }}
   annotations: {helm.sh/hook: pre-delete, helm.sh/hook-delete-policy: "before-hook-creation,hook-succeeded"}
 spec:
   backoffLimit: 0 # a refusal fails `helm uninstall` at once, and the Job stays with its log
@@ -30,3 +33,4 @@ spec:
             - {{ include "lull.field" (list "POD_NAMESPACE" "metadata.namespace") }}
             - {name: LULL_TICKET, valueFrom: {secretKeyRef: {name: lull-tickets, key: control, optional: true}}}
           securityContext: {runAsUser: 65532, readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+{{- end }}
