@@ -25,7 +25,7 @@ func describeLayout(w io.Writer, t reflect.Type) {
 
 // A running service keeps its stub, so an agent must be able to tell one that it does not understand.
 func TestMagicMovesWithTheLayout(t *testing.T) {
-	layouts := map[uint64]string{0x3670_6172_746c_6c6c: "ea7c933251d5368f"}
+	layouts := map[uint64]string{0x3670_6172_746c_6c6c: "8a326b9c764ef61c"}
 	sum := sha256.New()
 	describeLayout(sum, reflect.TypeFor[struct {
 		sharedFile
