@@ -36,8 +36,10 @@ func (r *runner) runOut() error {
 	return err
 }
 
+// isReply is false for the frames of another request's call, which a connection's writer may have had waiting.
 func isReply(w interp.Write) bool {
-	return w.IsSocket && (w.HasFrames || bytes.HasPrefix(w.Data, []byte("HTTP/")))
+	spelt, _ := spellFrames(w.Data)
+	return w.IsSocket && (bytes.HasPrefix(w.Data, []byte("HTTP/")) || bytes.Contains(spelt, []byte("grpc-status: ")))
 }
 
 // goUp runs the copy to its end, and gives the bytes of its reply to a copy of the caller. Then it lends a runner for that.
