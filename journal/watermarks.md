@@ -42,6 +42,7 @@ Giving every pass its place as it leaves its ring, and voiding those that fail t
 - A watermark only rises, so one from a wrong clock switched the rule off for as long as the fleet's lag. The simulator has no lag, and a model tester's real fleet, 35 s behind, showed 26 wrong hits with no mark.
   A rebooted host reported before it had the fleet's clock. And a new leader dated its questions before it had learnt the lag, which put every host's watermark up to 39 s ahead.
   A host now gives no time until it has the clock, and a leader that is still learning takes the time from the report. Capping a watermark by the leader's clock would have mended only the first.
+- The pass that waited for a reader was overtaken with no mark once more, when the reader answered first. Its host then offered it behind a later one, and only the first offer was looked at.
 
 ## Cost
 

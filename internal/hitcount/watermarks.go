@@ -261,6 +261,11 @@ func (w *Watermarks) Overtake(host string, pass int64) (isAhead bool) {
 	return isAhead
 }
 
+// OvertakeOn says that a pass is counted ahead of an earlier one on some host, whatever that host's watermark is.
+func (w *Watermarks) OvertakeOn(host string, pass int64) {
+	w.byHost[host].overtaken = max(w.byHost[host].overtaken, pass)
+}
+
 // WasOvertaken reports whether later passes than one may have been counted while its host was missing.
 func (w *Watermarks) WasOvertaken(host string, pass int64) bool {
 	return pass+int64(Skew) < w.byHost[host].overtaken

@@ -127,6 +127,8 @@ type call struct {
 	reply   hostapi.CountReply
 	err     error
 	done    chan struct{}
+
+	isUnsorted bool // its passes' places are not in the order of their times
 }
 
 // New takes up the counts in a database.

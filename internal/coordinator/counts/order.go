@@ -61,6 +61,7 @@ func (w *write) noteWatermark(c *call) {
 	word, isLate := c.Watermark, func(pass time.Time) bool { return c.arrived.Sub(pass) > lateAge }
 	c.isLate = word.Since > hitcount.AnyTime && isLate(time.Unix(0, word.Since)) ||
 		slices.ContainsFunc(c.Passes, func(p hostapi.WaitingPass) bool { return !p.Held && isLate(p.Record.Time) })
+	c.isUnsorted = !slices.IsSortedFunc(c.Passes, func(a, b hostapi.WaitingPass) int { return a.Record.Time.Compare(b.Record.Time) })
 	if c.first = word.Through; word.Since != 0 {
 		c.first = word.Since
 	}

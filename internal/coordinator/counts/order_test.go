@@ -203,3 +203,21 @@ func TestAnAnswerAboutOfferedPassesCausesNoDoubt(t *testing.T) {
 		}
 	})
 }
+
+// Host a's first pass has waited for a reader, so it offers that behind its second.
+func TestAHitNamesAHostThatOffersAnEarlierPassBehindALaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, "", 3)
+		f.fleet.AskWaiting = func(context.Context, string, int) (hostapi.Waiting, error) { return hostapi.Waiting{}, nil }
+		f.tell("a", 1, 1, hitcount.Report{Epoch: 10})
+		go f.tell("b", 2, 0, hitcount.Report{Epoch: 20, Wanted: 1}, passAt(2, 1))
+		time.Sleep(time.Second)
+		f.tell("a", 3, 0, hitcount.Report{Epoch: 10, Wanted: 2}, passAt(3, 1), passAt(1, 2))
+		f.expect("1", "2", "3")
+		for _, hit := range f.listed() {
+			if !strings.Contains(hit.Doubt, "host a") {
+				t.Errorf("hit %s has the doubt %q", hit.ID, hit.Doubt)
+			}
+		}
+	})
+}

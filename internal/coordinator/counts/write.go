@@ -387,8 +387,9 @@ func (w *write) numberInTurn() {
 			return
 		}
 		for _, other := range offering {
-			if other.hasUntestedBefore(c.Passes[0].Record.Time) && w.book.OrderMatters() {
+			if at := c.Passes[0].Record.Time; other.hasPassBehind(at) && w.book.OrderMatters() {
 				s.HeldUp = append(s.HeldUp, other.host)
+				w.marks.OvertakeOn(other.host, at.UnixNano())
 			}
 		}
 		if !w.number(c, c.Passes[0], s) {
@@ -402,9 +403,12 @@ func (w *write) numberInTurn() {
 	}
 }
 
-// hasUntestedBefore reports whether a call's host has such a pass. It will take a place behind those that the call offers, so waiting would not help.
-func (c *call) hasUntestedBefore(pass time.Time) bool {
-	return c.Watermark.Untested > 0 && c.Watermark.Since > hitcount.AnyTime && c.Watermark.Since < pass.Add(-hitcount.Skew).UnixNano()
+// hasPassBehind reports whether a call's host has a pass from well before some time whose place is, or will be, behind the first that it offers.
+// Such a pass has had to wait for its test. Waiting would not help, since a host's passes are numbered by their places.
+func (c *call) hasPassBehind(pass time.Time) bool {
+	limit := pass.Add(-hitcount.Skew)
+	return c.Watermark.Untested > 0 && c.Watermark.Since > hitcount.AnyTime && c.Watermark.Since < limit.UnixNano() ||
+		c.isUnsorted && slices.ContainsFunc(c.Passes[1:], func(p hostapi.WaitingPass) bool { return p.Record.Time.Before(limit) })
 }
 
 // number gives a pass its verdict. It reports false if shares must come back first.
