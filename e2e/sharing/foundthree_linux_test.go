@@ -1,12 +1,15 @@
 package sharing
 
 import (
+	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -99,4 +102,51 @@ func TestThreeGoOnOnceTheirNewestDisksAreBackOneAtATime(t *testing.T) {
 	if kept := rig.Ask[api.BreakpointList](ada, "breakpoints").Breakpoints; len(kept) != 1 {
 		t.Errorf("there are %d breakpoints", len(kept))
 	}
+}
+
+// The first disk to return lacks the last change, and the two empty coordinators copy it before theirs are back.
+func TestThreeGoOnOnceTheirDisksHaveReplacedEmptyOnes(t *testing.T) {
+	t.Parallel()
+	c := countersIn(t, fleettest.Config{Hosts: 1, Coordinators: 3, FoundThree: true})
+	first, others := c.Coordinators[0], c.Coordinators[1:]
+	ada := c.Invite("ada", api.RoleDebug)
+	first.Crash()
+	rig.Must(c.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == 1 }))
+	c.Admin.Do("break", "counter", "main.serve", "--log", "newest")
+	newest := []func() error{rig.Must(others[0].CopyDisk()), rig.Must(others[1].CopyDisk())}
+	for _, d := range others {
+		rig.Check(t, d.LoseDisk())
+	}
+	for _, d := range c.Coordinators {
+		rig.Check(t, d.Restart())
+	}
+	c.awaitRefusal(c.Hosts...)
+
+	for i, d := range others {
+		rig.Check(t, newest[i]())
+		rig.Check(t, d.Restart())
+	}
+	var showed error
+	staysOut := func(d *fleettest.Daemon) bool {
+		return strings.Contains(string(rig.Must(os.ReadFile(d.Home+".log"))), "another history")
+	}
+	rig.Until(t, "the fleet answers, or both stay out", func() bool {
+		if !slices.ContainsFunc(others, func(d *fleettest.Daemon) bool { return !staysOut(d) }) {
+			showed = errors.New("every disk is back, and two coordinators stay out")
+			return true
+		}
+		_, err := c.Status(t.Context())
+		return err == nil
+	})
+	if showed != nil { // as their logs advise
+		rig.Check(t, first.LoseDisk())
+		for _, d := range c.Coordinators {
+			rig.Check(t, d.Restart())
+		}
+	}
+	rig.Check(t, c.AwaitCoordinators(t.Context()))
+	if kept := rig.Ask[api.BreakpointList](ada, "breakpoints").Breakpoints; len(kept) != 1 {
+		t.Errorf("there are %d breakpoints", len(kept))
+	}
+	knownbug.Expect(t, "first-disk-back-keeps-others-out", showed)
 }
