@@ -41,3 +41,5 @@ Without tests, the new format added 108 lines and removed 57, and the deletion a
 `TestThreeCoordinatorsUpgradeUnderLoad` sends numbered orders to two hosts in turn, under a `% 7` logpoint. With four copies of the upgrade tests on four cores, 5 of 24 runs picked a wrong pass with no note.
 Four of those six picks came so early that the sixth release probably numbered them, at its own change of leader. The test therefore checks the picks from that release's last term on, and their number over the whole run.
 The other two came later, and were not traced. With hosts that report how far their passes are complete, 24 of 24 runs passed, and 10 of them had hits with a note.
+
+A model reviewer then ran the check of every pick with the sixth release alone, restarting only coordinators. With four copies on four cores, 1 of 12 runs picked a wrong pass with no note, so that release does it unaided. Through a real upgrade, one run at a time, that check passed 10 of 10.

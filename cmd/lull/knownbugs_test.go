@@ -14,6 +14,9 @@ var untestedBugs = []string{
 	"breakpoint-delays-command", // only a benchmark shows it
 }
 
+// provenLimits are expected to fail for good. The reason is in docs/limits.md, and someone other than its author has checked it.
+var provenLimits = []string{"old-founder-confirms-and-loses", "restore-admits-revoked"}
+
 // markedBugs returns the bugs that some test expects to show.
 func markedBugs(t *testing.T) (bugs []string) {
 	must.Succeed(t, fs.WalkDir(repository, ".", func(file string, entry fs.DirEntry, err error) error {
@@ -43,7 +46,8 @@ func TestKnownIssuesAreTheBugsThatTestsExpect(t *testing.T) {
 			}
 		}
 		for _, bug := range marked {
-			if !slices.Contains(listed, bug) && !slices.Contains(limits, bug) { // a test may also show a limit
+			isLimit := slices.Contains(provenLimits, bug) && slices.Contains(limits, bug)
+			if !slices.Contains(listed, bug) && !isLimit {
 				t.Errorf("a test expects %s to fail. Add it to %s, or make that an ordinary test.", bug, place)
 			}
 		}

@@ -82,6 +82,21 @@ func TestASenderThatEndsWithNoCloseClearsItsTimeout(t *testing.T) {
 	}
 }
 
+func TestAForkThatClosesASocketLeavesItsParentsTimeout(t *testing.T) {
+	const timeout = 3_600_000
+	r, sender := newSite(t), newSender(t, timeout, true)
+	cmd := r.host.Command(t.Context(), slices.Concat([]string{"run", "--group", "api"}, python(t, `import os, socket
+if not os.fork():
+    os.close(3)
+    os._exit(0)
+os.wait()
+own = socket.socket(fileno=3)
+print(own.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT), end='')`))...)
+	cmd.ExtraFiles = []*os.File{sender}
+	got := rig.Must(strconv.Atoi(string(rig.Must(cmd.Output()))))
+	knownbug.Expect(t, "closed-copy-clears-timeout", showsIf(got != timeout, "the parent's timeout is %d ms", got))
+}
+
 // The sender has more left than a buffer can grow to, and gives up sooner than lull can end a pause.
 func TestAnImpatientSenderThatHasClosedLosesNothingInAPause(t *testing.T) {
 	if os.Geteuid() != 0 {

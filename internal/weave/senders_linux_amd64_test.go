@@ -12,7 +12,7 @@ import (
 	"lull.example/lull/internal/base/must"
 )
 
-// Of the ways that lose a request's own tag, docs/limits.md explains each: decorated, own-type, function, literal, clearing-gateway, parent-in-job and background-job.
+// Of the ways that lose a request's own tag, docs/limits.md explains each: decorated, own-type, function, literal, clearing-gateway and background-job.
 func TestARequestsOwnMessagesHaveItsTagHoweverTheyAreSent(t *testing.T) {
 	const want = `plain true
 own-context true
@@ -46,7 +46,7 @@ session false
 generic-parent true
 gateway true
 clearing-gateway false
-parent-in-job false
+parent-in-job true
 handler-flushes true
 handler-after-flush true
 handler-flushes-by-helper true
@@ -106,6 +106,7 @@ kafkago-try-2 true
 			must.Succeed(t, input.Close())
 			err = cmd.Wait()
 			got := out.String()
+			got = expectFalse(got, "parent-in-job", func(showed error) { knownbug.Expect(t, "parent-behind-pointer-loses-tag", showed) })
 			got = expectFalse(got, "stores-no-notice", func(showed error) { knownbug.Expect(t, "hidden-advisory-stalls-consumer", showed) })
 			got = expectFalse(got, "unanswered-question", func(showed error) { knownbug.Expect(t, "question-delays-publish", showed) })
 			if err != nil || got != want {

@@ -29,4 +29,4 @@ Found by a model tester of the fixes for [kept jobs](kept-job-gets-next-senders-
 
 The consumers' rows are fixed. [The search for kept data and for batches is deleted](../turns.md). The tests are `TestNoUseOfDataEndsATurn` in internal/weave/turns, and the ways `kept-by-helper` and `own-in-envelope`.
 
-The workers' rows are [a limit](../../docs/limits.md#whose-work-it-is). The ways `decorated` and `decorated-outbox` have the same frames and the same context, and one sends the request's data and the other an earlier caller's. `parent-in-job` could be told from `session` only by calling a `Value` that the program does not call. The test pins that none of these gets a tag.
+A worker that gives the library no context is [a limit](../../docs/limits.md#whose-work-it-is). The ways `decorated` and `decorated-outbox` have the same frames and the same context, and one sends the request's data and the other an earlier caller's. The test pins that none of these gets a tag. The way `parent-in-job` [stays open](parent-behind-pointer-loses-tag.md).
