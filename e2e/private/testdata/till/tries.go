@@ -114,7 +114,9 @@ var tries = map[string]func() int{
 	},
 	"punned":  func() int { cell := newCell(); return *(*int)(unsafe.Pointer(&cell)) }, // at punned
 	"library": func() int { return *newCell() + len(codes.Code(len(role)).String()) },  // at library
-	"hashed":  func() int { return int(maphash.Comparable(seed, newCell())) },          // at hashed
+	"alias":   func() int { cell := newCell(); return *(*int)(rawPointer(&cell)) },
+	"issue":   func() int { return len(issue()) },
+	"hashed":  func() int { return int(maphash.Comparable(seed, newCell())) }, // at hashed
 
 	"file":    func() int { return failed(os.WriteFile(filepath.Join(dir, "escaped"), nil, 0o600)) }, // at file
 	"command": func() int { return failed(exec.Command("/bin/touch", filepath.Join(dir, "escaped")).Run()) },
