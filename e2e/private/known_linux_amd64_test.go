@@ -20,12 +20,19 @@ func TestAColleaguesSetEndsWhatHappened(t *testing.T) {
 	admin.Wait()
 	start := rig.Ask[api.FleetState](admin, "continue", "--keep").Kept.ID
 	admin.Wait()
+	labelled := f.step(start, "until", "back", at("log")).Hit.ID
+	early := rig.Ask[api.Variable](f.User, "print", "o.Label", "--hit", labelled)
 	admin.Do("set", "o.Grams = 7")
 	admin.Do("continue")
 	has(t, <-answer, "parcel of 7")
+	for _, id := range []string{labelled, f.step(start, "until", "back", at("log")).Hit.ID} {
+		if label := rig.Ask[api.Variable](f.User, "print", "o.Label", "--hit", id); label.Basis != api.Predicted {
+			t.Errorf("after the set, %s has the basis %q", label.Value, label.Basis)
+		}
+	}
 	var showed error
-	if label := rig.Ask[api.Variable](f.User, "print", "o.Label", "--hit", f.step(start, "until", "back", at("log")).Hit.ID); label.Basis == api.Happened {
-		showed = fmt.Errorf("%s is said to have happened", label.Value)
+	if early.Basis == api.Happened {
+		showed = fmt.Errorf("before the set, %s was said to have happened", early.Value)
 	}
 	knownbug.Expect(t, "later-set-belies-happened", showed)
 }

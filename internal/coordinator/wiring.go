@@ -98,7 +98,7 @@ func (c *coordinator) wire() {
 		},
 	}
 	c.stacks = &stacks.Service{
-		Ctx: c.ctx, Address: c.address, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs,
+		Ctx: c.ctx, Address: c.address, DB: c.db, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs,
 		Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor, Reach: c.reach, Backlog: &c.backlog,
 	}
 	c.breakpoints = &breakpoints.Service{

@@ -38,7 +38,7 @@ func (c *Service) StepCopy(ctx context.Context, request api.CopyStepRequest) (ap
 	if request.Group != "" {
 		err = access.CheckGroup(ctx, request.Group)
 	}
-	if err = cmp.Or(err, s.narrow(ctx)); err != nil {
+	if err = cmp.Or(err, s.prepareSteps(ctx)); err != nil {
 		return api.CopyStep{}, err
 	}
 	if at := slices.IndexFunc(s.Kept.Moments, func(m snapshot.Moment) bool { return m.Hit.ID == request.Hit }); at > 0 && request.Kind == api.StepBack {
@@ -84,7 +84,7 @@ func (c *Service) privateScene(ctx context.Context, id string) (Scene, error) {
 	if s.Kept == nil {
 		return s, rpc.Errorf(rpc.NotFound, "%.80q is the id of a private step, but of no snapshot", id)
 	}
-	if err := s.narrow(ctx); err != nil {
+	if err := s.prepareSteps(ctx); err != nil {
 		return c.liveScene(), err
 	}
 	step, err := c.positions.Get(s.positionKey(path), func() (readerapi.CopyStep, error) {
@@ -100,8 +100,12 @@ func (c *Service) privateScene(ctx context.Context, id string) (Scene, error) {
 	return s, nil
 }
 
-// narrow leaves other groups' processes out of the scene's private steps, so that none of their code runs for the caller.
-func (s *Scene) narrow(ctx context.Context) error {
+// prepareSteps leaves other groups' processes out of the scene's private steps, so that none of their code runs for the caller.
+// It also finds whether any of those steps can be said to have happened.
+func (s *Scene) prepareSteps(ctx context.Context) (err error) {
+	if s.wasSet, err = s.wasSetSince(s.first().Incarnation, s.first().Hit.Time); err != nil {
+		return err
+	}
 	s.groups = access.GroupsOf(ctx)
 	first := s.Find(s.first().Incarnation)
 	return access.CheckProcess(ctx, first.Name, first.Group)
@@ -133,7 +137,7 @@ func (s Scene) mayNeedLeftOut(err error) error {
 func (s Scene) first() *snapshot.Moment { return cmp.Or(s.origin, s.Moment) }
 
 func (s Scene) snapshotKey() string {
-	return fmt.Sprint(s.Kept.Name, " ", s.first().Hit.ID, " ", s.groups)
+	return fmt.Sprint(s.Kept.Name, " ", s.first().Hit.ID, " ", s.groups, " ", s.wasSet)
 }
 
 func (s Scene) positionKey(path string) [2]string { return [2]string{s.snapshotKey(), path} }
@@ -182,7 +186,7 @@ func (s Scene) firstBuild() target.BuildID {
 // position says where each of the snapshot's processes is now.
 func (s Scene) position(user, path string) readerapi.Position {
 	first := s.first()
-	at := readerapi.Position{Snapshot: s.snapshotKey(), Path: path, First: first.Incarnation, In: s.Moment.Incarnation, User: user, LeftOut: s.leftOut()}
+	at := readerapi.Position{Snapshot: s.snapshotKey(), Path: path, First: first.Incarnation, In: s.Moment.Incarnation, User: user, LeftOut: s.leftOut(), WasSet: s.wasSet}
 	for _, member := range first.Members {
 		incarnation := member.Process.Incarnation
 		if member.Gap != "" || !s.groups.Allow(member.Process.Group) {

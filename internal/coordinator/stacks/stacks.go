@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/blobs"
@@ -37,6 +38,7 @@ import (
 type Service struct {
 	Ctx       context.Context // ends at shutdown
 	Address   string          // the coordinator's
+	DB        *store.DB
 	Hosts     *hosts.Table
 	Hits      *hits.Store
 	Snapshots *snapshots.Store

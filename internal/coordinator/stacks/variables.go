@@ -112,6 +112,10 @@ func (c *Service) Set(ctx context.Context, request api.SetRequest) (api.Variable
 	if err := c.Audit.Write(who.Name, "set", assignment); err != nil {
 		return api.Variable{}, err
 	}
+	if err := c.noteSet(frame.Place.Incarnation); err != nil {
+		c.Audit.Post(who.Name, "set not confirmed", assignment+": "+err.Error())
+		return api.Variable{}, err
+	}
 	if _, err = c.Floor.Ask(change, func() error { return c.Tickets.CheckRevoked(ctx) }); err == nil { // it may have waited
 		_, err = hosts.Ask(ctx, hostapi.Set, process, planned)
 	}
