@@ -215,3 +215,24 @@ The proof is from the code. Each command makes one call, through `group.call` in
 Once `line.exchange` has begun to send the request, any failure of the connection is a `cutError`, to which `group.call` adds "may or may not have taken effect".
 So a bare "no answer from" the coordinator's address comes from the question, or from a connection that was never made. The judge allows it only for "connection refused".
 `TestACallThatIsCutSaysThatItMayHaveTakenEffect` and `TestACallWhoseSearchIsCutIsNeverSent` hold the two sides.
+
+## The seventh release's counts, snapshots and coordinators
+
+A model tester extended that driver and its judge. The judge now places each counted hit by the processes' own clocks, for stops, snapshots, captures, logpoints, errors and Delve's client.
+Users also save and open snapshots, and keep trying revoked tickets. Fleets were founded as three, grown from one, or upgraded from b231f88a by the changelog.
+In 43 minutes on four cores, 25 runs had 241 faults, 19,788 commands and 66,582 hits. Four of them used a build with added logging.
+
+| Commit | Runs | Flags |
+|---|---|---|
+| bf811541 | 6 | Wrong passes with no mark in four, and false doubts of `error --times` in the control |
+| a1249c40 with 21e10f48 | 4 | Wrong passes with no mark in all, 26 in one |
+| af3ca12e | 2 | One wrong pass, and five false doubts. Its logging showed [watermarks in the future](watermarks.md#what-went-wrong-on-the-way). |
+| e9ad2214 | 4 | One fleet [refused to the end](bugs/first-disk-back-keeps-others-out.md), after all three homes had been emptied. That is open, and its record could not be judged further. |
+| 129430b0 | 5 | Three wrong passes with no mark, around one that had waited for a reader |
+| dbec4c24 | 4 | One of 449 counted hits of the control had a doubt. It was a snapshot's pass that a reader had tested, on full cores, and was not traced. |
+
+[The causes of the wrong passes](watermarks.md#what-went-wrong-on-the-way) were fixed. The last was not met again in its seed's second run, so only its unit test shows that fix.
+In the judged runs no confirmed hit, breakpoint, shown stack or stored snapshot was lost, doubled or misread. No revoked ticket was admitted, and each saved file opened.
+The services were small, so snapshots were `storing` only briefly. Elections, aborts and lost writes were not judged.
+
+The judge's check of a process's order of messages was narrowed to logpoints with no count, as the changelog's promise was. It had flagged counted ones in three runs.
