@@ -19,6 +19,7 @@ Found by a model tester of the clients.
 **Tried.** The condition was also checked at each call on the loop's line, and refused if all lacked the value. That took 30 lines. It refused both of the test's conditions, and no more of 701 in six generated programs.
 It does not reach a body that is nested in another or that the compiler has copied, and it had too little testing to be kept. It is the place to start.
 
-**Test.** TestAConditionInAnInlinedRangeBodyIsRefusedOrHasItsValues, in internal/reader/inspect. TestAConditionInACalledRangeBodyIsNeverTakenForFalse covers the first kind, and reports it as an expected failure.
+**Test.** TestAConditionInAnInlinedRangeBodyIsRefusedOrHasItsValues, in internal/reader/inspect. TestAConditionInACalledRangeBodyIsNeverTakenForFalse covers the first kind, which has its values since `lull build` [records a body's owner](loop-body-shows-another-calls-variables.md).
+TestAConditionOnAVariableOfAnUnknownCallIsUndecided reports it as an expected failure in a plain build.
 
 **To avoid it.** Use `lull build --debug-main`.

@@ -14,20 +14,28 @@ import (
 
 // Until a host has a share, each of its passes is copied, and uses up the ration for reading.
 func TestAHostThatWasJustLostDelaysNoOthersShare(t *testing.T) {
+	waitOf := func(report func(*fleet)) (waited time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t, "== 900", 0)
+			f.logOnAllHosts()
+			f.fleet.AskWaiting = func(ctx context.Context, _ string, _ int) (hostapi.Waiting, error) {
+				<-ctx.Done()
+				return hostapi.Waiting{}, ctx.Err()
+			}
+			began := time.Now()
+			report(f)
+			waited = time.Since(began)
+			time.Sleep(hitcount.AskTime) // for any poll to end
+		})
+		return waited
+	}
+	var reply hostapi.CountReply
+	if waited := waitOf(func(f *fleet) { reply = f.report("b", hitcount.Report{Epoch: 20, Wanted: 1}) }); waited > 0 || len(reply.Spans) == 0 {
+		t.Errorf("the live host waited %v, and got %+v", waited, reply)
+	}
 	var showed error
-	synctest.Test(t, func(t *testing.T) {
-		f := newFleet(t, "== 900", 0)
-		f.logOnAllHosts()
-		f.fleet.AskWaiting = func(ctx context.Context, _ string, _ int) (hostapi.Waiting, error) {
-			<-ctx.Done()
-			return hostapi.Waiting{}, ctx.Err()
-		}
-		began := time.Now()
-		f.report("b", hitcount.Report{Epoch: 20, Wanted: 1})
-		if waited := time.Since(began); waited >= hitcount.AskTime {
-			showed = fmt.Errorf("the live host waited %v for its share", waited)
-		}
-		time.Sleep(hitcount.AskTime) // for any poll to end
-	})
+	if waited := waitOf(func(f *fleet) { f.tell("b", 3, 0, hitcount.Report{Epoch: 20, Wanted: 1}, passAt(1, 1)) }); waited >= hitcount.AskTime {
+		showed = fmt.Errorf("the live host's late pass waited %v", waited)
+	}
 	knownbug.Expect(t, "lost-host-leaves-counted-hit-unread", showed)
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -17,10 +16,10 @@ func TestAConditionInAnInlinedRangeBodyIsRefusedOrHasItsValues(t *testing.T) {
 	must.Succeed(t, acceptedInVain(t, "plain"))
 }
 
-// In this build, the bodies are functions of their own, so a missing value shows only at a pass, which is then undecided.
+// In this build, the bodies are functions of their own.
 func TestAConditionInACalledRangeBodyIsNeverTakenForFalse(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "valueless-condition-accepted", acceptedInVain(t, "default"))
+	must.Succeed(t, acceptedInVain(t, "default"))
 }
 
 // acceptedInVain returns an error for each condition that is accepted, and then lacks a value. The others must have their hits.

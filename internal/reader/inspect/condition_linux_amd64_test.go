@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/expr"
@@ -124,12 +125,15 @@ func TestAConditionOnAVariableOfAnUnknownCallIsUndecided(t *testing.T) {
 	_, found := x.arm(trap.Stop, mark("loop"), `outer == "outer"`)
 	x.send("loop", 5)
 	passes := 0
+	var undecided error
 	for hit, ok := x.next(); ok; hit, ok = x.next() {
 		_, err := x.Test(found, hit)
 		wantError(t, err, "outer is optimised away")
+		undecided = err
 		x.expectShown(x.frames(hit)[0].Place, map[string]string{"i": fmt.Sprint(passes), "sum": fmt.Sprint(5 * passes * (passes - 1))})
 		passes++
 		x.release(hit)
 	}
 	equal(t, "passes", passes, 5)
+	knownbug.Expect(t, "valueless-condition-accepted", undecided) // it should have been refused
 }
