@@ -157,6 +157,7 @@ func TestAHitNamesAHostThatOffersALaterPassAndHasAnEarlierOne(t *testing.T) {
 		f.tell("a", 1, 1, hitcount.Report{Epoch: 10})
 		go f.tell("b", 2, 0, hitcount.Report{Epoch: 20, Wanted: 1}, passAt(2, 1))
 		time.Sleep(time.Second)
+		synctest.Wait() // which orders b's read of the request before its change
 		f.spec.Watermark.Untested = 1
 		f.tell("a", 3, 1, hitcount.Report{Epoch: 10, Wanted: 1}, passAt(3, 1))
 		f.spec.Watermark.Untested = 0
