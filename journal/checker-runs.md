@@ -236,3 +236,12 @@ In the judged runs no confirmed hit, breakpoint, shown stack or stored snapshot 
 The services were small, so snapshots were `storing` only briefly. Elections, aborts and lost writes were not judged.
 
 The judge's check of a process's order of messages was narrowed to logpoints with no count, as the changelog's promise was. It had flagged counted ones in three runs.
+
+## At d7414503
+
+These ran once each, side by side, on cores of their own.
+
+| Run | Size | Flags |
+|---|---|---|
+| The storm of seed 42, as above, on 16 threads | 32 faults, 2,780 commands and 19,253 hits | None, and no election, abort or lost write beyond those of the faults |
+| The extended driver, in six runs on four threads each | 76 faults, 5,035 commands and 16,613 hits | [Four wrong passes with no mark](bugs/two-absent-agents-misplace-count.md), in the run with two faults at once |
