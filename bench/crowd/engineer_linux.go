@@ -35,7 +35,8 @@ type engineer struct {
 
 // An attempt is one snapshot. Its times count from `break`, and are zero for what never happened.
 type attempt struct {
-	hit, owner          string
+	hit, owner, host    string
+	began               time.Time
 	armed, listed, read time.Duration
 	printing            time.Duration // by itself
 	flaw                error         // why it is not whole
@@ -66,6 +67,7 @@ func (e engineer) takeSnapshot(ctx context.Context, steps int) attempt {
 
 func (e engineer) try(ctx context.Context, a *attempt) error {
 	began := time.Now()
+	a.began = began
 	spec := api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Mine: true, Snapshot: true, Pause: e.pauses, Record: a.steps}
 	breakpoint, err := insist(ctx, api.Break, e.lull, spec)
 	if err != nil {
@@ -78,7 +80,7 @@ func (e engineer) try(ctx context.Context, a *attempt) error {
 	if err != nil {
 		return fmt.Errorf("no hit was listed: %w", err)
 	}
-	a.hit, a.listed = hit.ID, time.Since(began)
+	a.hit, a.host, a.listed = hit.ID, hit.Host, time.Since(began)
 	stack, err := insist(ctx, api.GetStack, e.lull, api.StackRequest{Hit: hit.ID, Detail: api.Detail{Locals: true}})
 	if err != nil {
 		return err

@@ -2,11 +2,13 @@
 //
 // Each engineer sets a --mine breakpoint ten services deep, sends a request of her own, reads the
 // snapshot's stack, and prints a value that only her request has. Crowd reports what they waited,
-// how many snapshots were whole, and what the fleet lost meanwhile.
+// how many snapshots were whole, and what the fleet lost meanwhile. Beside them, others can step in
+// private copies, leave logpoints and stops set, and stop the fleet. The last example is all of that at once.
 //
 //	go run ./bench/crowd --fleet overloaded [--lull BINARY]
 //	go run ./bench/crowd --fleet far --users 250 --period 2m --record-every 10 --watchers 100
 //	go run ./bench/crowd --fleet far --users 250 --period 2m --rounds 5 --kill-leader --churn 1m
+//	go run ./bench/crowd --users 250 --period 2m --rounds 5 --steppers 25 --logpoints 100 --waiting 10 --stop-every 3m
 package main
 
 import (
@@ -45,7 +47,11 @@ type options struct {
 	pause         bool
 	isControl     bool
 
-	recordEvery, steps, watchers int
+	recordEvery, steps           int
+	watchers, logpoints, waiting int
+	steppers                     int
+	think, stopEvery             time.Duration
+	timeline                     string
 }
 
 func main() {
@@ -70,6 +76,12 @@ func main() {
 	flag.IntVar(&o.recordEvery, "record-every", 0, "make one snapshot in so many a record")
 	flag.IntVar(&o.steps, "steps", 20, "the steps of each record")
 	flag.IntVar(&o.watchers, "watchers", 0, "how many captures and logpoints are set meanwhile, for everyone's requests")
+	flag.IntVar(&o.logpoints, "logpoints", 0, "how many further logpoints are")
+	flag.IntVar(&o.waiting, "waiting", 0, "how many stops are set meanwhile, which no request meets")
+	flag.IntVar(&o.steppers, "steppers", 0, "how many further engineers step in private copies all the while")
+	flag.DurationVar(&o.think, "think", time.Second, "how long each of those looks at a step")
+	flag.DurationVar(&o.stopEvery, "stop-every", 0, "have one more engineer stop the fleet for 2 s so often")
+	flag.StringVar(&o.timeline, "timeline", "", "write each wait and the clock's rate to this CSV `file`")
 	flag.Parse()
 
 	chosen, known := shapes[*fleet]
@@ -97,6 +109,9 @@ func (o options) run(ctx context.Context, fleet *stage.Stage) error {
 	r, err := o.measure(ctx, fleet)
 	if err != nil {
 		return err
+	}
+	if o.timeline != "" {
+		r.trouble = errors.Join(r.trouble, r.writeTimeline(o.timeline))
 	}
 	if fleet.IsRemote() {
 		r.print(os.Stdout, nil)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +16,9 @@ import (
 
 // settleTime lets the clock and the daemons get over what came before.
 const settleTime = 3 * time.Second
+
+// steppersArrive is the time over which the engineers who step begin.
+const steppersArrive = 10 * time.Second
 
 // closingTime is how long an interrupted run may take to read the clock and clear its breakpoints.
 const closingTime = 30 * time.Second
@@ -31,7 +34,8 @@ func outlast(ctx context.Context, by time.Duration) (context.Context, context.Ca
 type result struct {
 	began, ended    fleettest.Moment
 	attempts        []attempt
-	lost            float64    // seconds of the fleet's time, or NaN if the clock could not be read at the end
+	walks           []walk
+	stops           []liveStop
 	costs           []api.Cost // in the last minute
 	watched, unread int        // hits of the captures and logpoints, and those of them that a limit left unread
 	trouble         error      // of the benchmark itself, which makes some figures untrue
@@ -40,7 +44,7 @@ type result struct {
 
 func (o options) measure(ctx context.Context, fleet *stage.Stage) (*result, error) {
 	if o.isControl {
-		o.users, o.watchers = 0, 0
+		o.users, o.watchers, o.logpoints, o.waiting, o.steppers, o.stopEvery = 0, 0, 0, 0, 0, 0
 	}
 	engineers, err := o.prepare(ctx, fleet)
 	if err != nil {
@@ -50,17 +54,33 @@ func (o options) measure(ctx context.Context, fleet *stage.Stage) (*result, erro
 	if err != nil {
 		return nil, err
 	}
-	time.Sleep(settleTime)
-	before, err := insist(ctx, api.GetStatus, fleet.Admin, api.None{})
+	waiting, err := o.setWaitingStops(ctx, engineers)
 	if err != nil {
 		return nil, err
 	}
+	watchers = append(watchers, waiting...)
+	time.Sleep(settleTime)
 	r := &result{began: fleettest.Now()}
 	closing, cancel := outlast(ctx, closingTime)
 	defer cancel()
 	stopWatching := r.watch(closing, fleet)
 	var crowd errgroup.Group
 	crowd.Go(func() error { return o.cause(ctx, fleet, time.Duration(o.rounds)*o.period) })
+	until := time.Now().Add(time.Duration(o.rounds) * o.period)
+	walks := make([][]walk, o.steppers)
+	for i := range walks {
+		crowd.Go(func() error {
+			err := fleettest.Sleep(ctx, time.Duration(i)*steppersArrive/time.Duration(o.steppers))
+			walks[i] = engineers[o.users+i].keepStepping(ctx, o.think, until)
+			return err
+		})
+	}
+	if o.stopEvery > 0 {
+		crowd.Go(func() error {
+			r.stops = engineers[o.users+o.steppers].keepStopping(ctx, o.stopEvery, until)
+			return nil
+		})
+	}
 	attempts := make([]attempt, o.users*o.rounds)
 	for i, start := 0, time.Now(); i < len(attempts); i++ {
 		if fleettest.Sleep(ctx, time.Until(start.Add(time.Duration(i)*o.period/time.Duration(o.users)))) != nil {
@@ -75,11 +95,7 @@ func (o options) measure(ctx context.Context, fleet *stage.Stage) (*result, erro
 	errFault := crowd.Wait()
 	_, errJobs := fleet.Until(ctx, func(s api.Status) bool { return len(s.Jobs) == 0 })
 	after, err := insist(closing, api.GetStatus, fleet.Admin, api.None{})
-	r.ended, r.lost = fleettest.Now(), after.Clock.LagSeconds-before.Clock.LagSeconds
-	if err != nil {
-		r.lost = math.NaN()
-	}
-	r.costs = after.Costs
+	r.ended, r.costs, r.walks = fleettest.Now(), after.Costs, slices.Concat(walks...)
 	stopWatching()
 	r.trouble = errors.Join(errFault, errJobs, err, r.clearWatchers(closing, fleet, watchers), r.explainAbsent(closing, fleet))
 	if ctx.Err() != nil {
@@ -116,9 +132,10 @@ func (r *result) readAgain(ctx context.Context, fleet *stage.Stage) error {
 	return err
 }
 
-// prepare hires the engineers, and takes one snapshot so that every build has been read.
+// prepare hires the engineers: those who take snapshots, those who step, and one who stops the fleet.
+// It takes one snapshot so that every build has been read.
 func (o options) prepare(ctx context.Context, fleet *stage.Stage) (engineers []engineer, _ error) {
-	for i := range o.users {
+	for i := range o.users + o.steppers + 1 {
 		hired, err := o.hire(ctx, fleet, fmt.Sprint("user", i))
 		if err != nil {
 			return nil, err

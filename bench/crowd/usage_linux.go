@@ -14,14 +14,15 @@ const lookPeriod = 5 * time.Second
 
 // usage is what lull has used and kept during a run.
 type usage struct {
-	stored     map[string]life // by hit
-	mostDisk   int64
-	mostMemory map[string]int64   // of any one daemon, by kind
-	cpu        map[string]float64 // seconds, by kind of daemon
-	cpuSoFar   map[int]float64    // by process
-	lastLook   time.Time
-	lives      []time.Duration // of the snapshots that the quota has evicted
-	vanished   int             // stored snapshots that are gone for no such reason
+	stored              map[string]life // by hit
+	mostDisk            int64
+	mostMemory          map[string]int64   // of any one daemon, by kind
+	cpu                 map[string]float64 // seconds, by kind of daemon
+	cpuSoFar            map[int]float64    // by process
+	firstLook, lastLook time.Time
+	clock               clockRecord
+	lives               []time.Duration // of the snapshots that the quota has evicted
+	vanished            int             // stored snapshots that are gone for no such reason
 }
 
 // A life is the time for which a snapshot was listed as stored.
@@ -32,7 +33,7 @@ type life struct {
 
 // watch fills in the usage, which is final once stop has returned.
 func (u *usage) watch(ctx context.Context, fleet *stage.Stage) (stop func()) {
-	*u = usage{stored: map[string]life{}, mostMemory: map[string]int64{}, cpu: map[string]float64{}, cpuSoFar: map[int]float64{}}
+	*u = usage{stored: map[string]life{}, mostMemory: map[string]int64{}, cpu: map[string]float64{}, cpuSoFar: map[int]float64{}, firstLook: time.Now()}
 	u.look(ctx, fleet)
 	clear(u.cpu)
 	watching, cancel := context.WithCancel(ctx)
@@ -56,6 +57,7 @@ func (u *usage) look(ctx context.Context, fleet *stage.Stage) {
 		u.cpu[d.Kind] += d.CPU - u.cpuSoFar[d.PID]
 		u.cpuSoFar[d.PID], u.mostMemory[d.Kind] = d.CPU, max(u.mostMemory[d.Kind], d.Memory)
 	}
+	u.clock.extend(ctx, fleet, u.firstLook)
 	list, err := api.GetSnapshots.Call(ctx, fleet.Admin, api.None{})
 	if err != nil {
 		return

@@ -22,12 +22,12 @@ var watched = []struct{ group, function, log string }{
 	{"tariffs", "applyTariff", "{parcel.Order}"},
 }
 
-// setWatchers has the engineers set captures and logpoints in turn, for everyone's requests. It returns their IDs.
+// setWatchers has the engineers set captures and logpoints in turn, and then the further logpoints, for everyone's requests. It returns their IDs.
 func (o options) setWatchers(ctx context.Context, engineers []engineer) (ids []int, _ error) {
-	for i := range o.watchers {
+	for i := range o.watchers + o.logpoints {
 		place := watched[i%len(watched)]
 		spec := api.BreakpointSpec{Group: place.group, Location: "shipping.(*Service)." + place.function, Capture: true}
-		if i%2 == 1 {
+		if i%2 == 1 || i >= o.watchers {
 			spec.Capture, spec.Log = false, place.log
 		}
 		breakpoint, err := insist(ctx, api.Break, engineers[i%len(engineers)].lull, spec)

@@ -142,6 +142,7 @@ type Verdict struct {
 type Spread struct {
 	Count  int     `json:"count"`
 	Median float64 `json:"median_ms"`
+	P90    float64 `json:"p90_ms,omitempty"` // Fernhill's checker has none
 	P99    float64 `json:"p99_ms"`
 	Max    float64 `json:"max_ms"`
 }
@@ -153,7 +154,7 @@ func SpreadOf(values []float64) Spread {
 		return Spread{}
 	}
 	values = slices.Sorted(slices.Values(values))
-	return Spread{Count: n, Median: (values[(n-1)/2] + values[n/2]) / 2, P99: values[n*99/100], Max: values[n-1]}
+	return Spread{Count: n, Median: (values[(n-1)/2] + values[n/2]) / 2, P90: values[n*90/100], P99: values[n*99/100], Max: values[n-1]}
 }
 
 // A Pause is a stretch in which none of Fernhill's processes ran.

@@ -10,7 +10,11 @@ import (
 	"net/url"
 	"runtime/debug"
 	"sync"
+	"time"
 )
+
+// Observe, if it is set before any server starts, is told of each call that has just been answered. Benchmarks set it.
+var Observe func(path, from string, began time.Time, replyBytes int)
 
 // clientSilence is how long a client may send nothing before it counts as gone.
 const clientSilence = 3 * beatPeriod
@@ -81,8 +85,12 @@ func (in *inbound) begin(f frame) {
 	in.calls[f.call] = call
 	in.mu.Unlock()
 	go func() {
+		began := time.Now()
 		answer := in.answer(request.WithContext(ctx))
 		cancel()
+		if Observe != nil {
+			Observe(head.Path, in.from, began, answer.Len())
+		}
 		in.reply(f.call, answer)
 		in.mu.Lock()
 		defer in.mu.Unlock()
