@@ -43,6 +43,9 @@ type BreakpointSpec struct {
 	// Turn it on to compare processes' states. The coordinator sets it for a group whose members cannot be copied as they run.
 	// See journal/snapshot-forks.md.
 	Pause bool `json:"pause,omitempty"`
+	// Checkpoints also copies what the rest of the request reads, after each of its calls and in each callee, so that private steps pass those calls.
+	// It delays the request by a few milliseconds for each. See journal/checkpoints.md.
+	Checkpoints bool `json:"checkpoints,omitempty"`
 	// Rationed gives those pauses only a share of the fleet's time, and a burst of its traps none.
 	// The coordinator sets it for a user who may not hold the fleet.
 	Rationed bool `json:"rationed,omitempty"`

@@ -30,6 +30,8 @@ func CheckOptions(spec api.BreakpointSpec) error {
 		return rpc.Errorf(rpc.Invalid, "only a breakpoint that takes snapshots or logs can stay after its hits")
 	case spec.Record < 0 || spec.Record > api.MaxRecord:
 		return rpc.Errorf(rpc.Invalid, "a record has from 1 to %d steps", api.MaxRecord)
+	case spec.Checkpoints && (!spec.Snapshot && !spec.Stays || spec.Record > 0):
+		return rpc.Errorf(rpc.Invalid, "--checkpoints needs --snapshot, and cannot go with --record")
 	case spec.Into && spec.Record == 0:
 		return rpc.Errorf(rpc.Invalid, "--into is for the steps of --record")
 	case spec.Capture && spec.Log != "":

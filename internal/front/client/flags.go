@@ -25,6 +25,7 @@ func BreakpointFlags(flags *pflag.FlagSet, spec *api.BreakpointSpec) {
 	flags.BoolVar(&spec.Snapshot, "snapshot", spec.Snapshot, "copy the request's processes while the fleet runs, and read them later; --times is then 1 unless it is given")
 	flags.BoolVar(&spec.Pause, "pause", spec.Pause, "with --snapshot, pause the fleet for the copies, so that all are of one moment, however large or far")
 	flags.IntVar(&spec.Record, "record", 0, "take a snapshot, and keep each of up to `N` steps after it")
+	flags.BoolVar(&spec.Checkpoints, "checkpoints", false, "with --snapshot, also copy what the rest of the request reads, so that private steps pass its calls")
 	flags.BoolVar(&spec.Into, "into", false, "with --record, step into calls, remote ones too")
 	flags.BoolVar(&spec.Mine, "mine", false, `fire only for requests sent with the header "Lull-Tag: YOUR-NAME", or the cookie or baggage lull-tag=YOUR-NAME`)
 	flags.StringVar(&spec.Trace, "trace", "", "fire only for the request with this W3C trace `id`")

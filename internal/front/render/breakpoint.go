@@ -154,6 +154,7 @@ func terms(b api.Breakpoint) string {
 	add(b.Snapshot && b.Record == 0, "snapshot")
 	add(b.Pause && b.Record == 0, "in a pause")
 	add(b.Record > 0, "record "+Count(b.Record, "step"))
+	add(b.Checkpoints && b.Snapshot, "with checkpoints")
 	add(b.Into, "into calls")
 	add(b.Capture, "capture")
 	add(b.CaptureSize != 0, "size "+strconv.Itoa(b.CaptureSize>>10)+"KB")
