@@ -37,7 +37,7 @@ A checkpoint would be a third way for a copy to start, beside the hit and a call
 ## What went wrong
 
 - **Libraries' source came from live hosts,** to look for atomic loads. Once a host had gone, 7 of a tester's 32 ids had an earlier edge. Now the standard library's few such files are listed, and other libraries are always in doubt. That shortens what happens.
-- **Made-up addresses passed for real ones** through `maphash.Comparable`, a named `uintptr`, a cast, an alias, a library, and `print uintptr(p)`. A model tester found each. A name for `unsafe.Pointer` from another file still hides one.
+- **Made-up addresses passed for real ones** through `maphash.Comparable`, a named `uintptr`, a cast, an alias, a library, and `print uintptr(p)`. A model tester found each. Syntax cannot find them all, so [the compile's types now do](bugs/alias-hides-made-up-address.md).
 - **The copy's processor has no optional instructions,** so it ran `sha1.blockGeneric` and said that this happened.
 - **Generated programs tested nothing at first.** `fmt` or `sync.Once` came before the disturbance in 9 of 12, and the planted flaw was not caught. That test then failed twice more, rightly: once when `lull build` began to call the runtime in every frame, which ended all certainty.
 - **Only timers with channels fired,** for fear of false deadlines. That hid later timers, and gave a false reason for `<-ctx.Done()`. Now any timer that the copy has set fires, with a note, unless the request awaits the outside.

@@ -1,13 +1,11 @@
 package private
 
 import (
-	"errors"
-	"fmt"
+	"path/filepath"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 )
 
 func TestAColleaguesSetEndsWhatHappened(t *testing.T) {
@@ -30,25 +28,17 @@ func TestAColleaguesSetEndsWhatHappened(t *testing.T) {
 			t.Errorf("after the set, %s has the basis %q", label.Value, label.Basis)
 		}
 	}
-	var showed error
-	if early.Basis == api.Happened {
-		showed = fmt.Errorf("before the set, %s was said to have happened", early.Value)
-	}
-	knownbug.Expect(t, "later-set-belies-happened", showed)
+	equal(t, "before the set, the basis of "+early.Value, early.Basis, api.Predicted)
+	file := filepath.Join(t.TempDir(), "set.lull")
+	admin.Do("save", "--hit", start, file)
+	has(t, admin.Do("open", file, "print", "o.Label", "--hit", labelled, "--json"), `"predicted"`)
 }
 
 func TestOddCodeIsSteppedAsAnyOther(t *testing.T) {
 	t.Parallel()
 	f := startTill(t)
-	expect := func(isWrong bool, what string) error {
-		if isWrong {
-			return errors.New(what)
-		}
-		return nil
-	}
 	start, _ := f.snapshot("back", "try", "back", "/try?real=1&name=alias")
-	end := f.step(start, "until", "back", at("tried")).Hit
-	knownbug.Expect(t, "alias-hides-made-up-address", expect(end.Basis == api.Happened, "a number from a made-up address has happened"))
+	has(t, f.expect(start, "tried", api.Predicted, "until", "back", at("tried")).Hit.Edge, "may use an address as a number")
 
 	start, _ = f.snapshot("back", "try", "back", "/try?real=1&name=issue")
 	returned := f.step(f.step(start, "until", "back", at("issue")).Hit.ID, "stepout").Hit.Returned
@@ -62,5 +52,5 @@ func TestOddCodeIsSteppedAsAnyOther(t *testing.T) {
 		step, err = api.StepCopy.Call(t.Context(), c, api.CopyStepRequest{Scope: api.Scope{Hit: from.ID}, Kind: api.StepLibraries})
 		from = step.Hit
 	}
-	knownbug.Expect(t, "library-step-runs-away", err)
+	rig.Check(t, err)
 }

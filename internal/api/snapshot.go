@@ -69,4 +69,6 @@ var SourceParts = []string{".own", ".libraries"}
 type SavedPart struct {
 	Snapshot Snapshot `json:"snapshot"`
 	Data     []byte   `json:"data"`
+	// Doubt, in the first part of the snapshot's own file, says why none of its private steps is certain. It is usually empty.
+	Doubt string `json:"doubt,omitempty"`
 }

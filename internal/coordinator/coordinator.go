@@ -82,6 +82,8 @@ type Config struct {
 	Certificate func() *tls.Certificate
 	// Saved says that its snapshot came in a file, which whoever has may read.
 	Saved bool
+	// SavedDoubt is the api.SavedPart.Doubt of that file.
+	SavedDoubt string
 	// Reader, if it is set, has the arguments with which this program runs a reader beside the coordinator.
 	Reader []string
 }

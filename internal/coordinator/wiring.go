@@ -99,7 +99,7 @@ func (c *coordinator) wire() {
 	}
 	c.stacks = &stacks.Service{
 		Ctx: c.ctx, Address: c.address, DB: c.db, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs,
-		Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor, Reach: c.reach, Backlog: &c.backlog,
+		Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor, Reach: c.reach, Backlog: &c.backlog, SavedDoubt: c.member.config.SavedDoubt,
 	}
 	c.breakpoints = &breakpoints.Service{
 		Ctx: c.ctx, Began: c.began, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Counts: c.counts,

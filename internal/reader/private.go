@@ -14,7 +14,7 @@ import (
 
 // requestOf returns the snapshot that a position is in.
 func (r *reader) requestOf(ctx context.Context, at readerapi.Position) private.Request {
-	request := private.Request{Key: at.Snapshot, User: at.User, First: at.First, LeftOut: at.LeftOut, WasSet: at.WasSet}
+	request := private.Request{Key: at.Snapshot, User: at.User, First: at.First, LeftOut: at.LeftOut, Doubt: at.Doubt}
 	for _, member := range at.Members {
 		request.Processes = append(request.Processes, member.Process)
 		if member.Kept != nil && member.Kept.Hit != nil {

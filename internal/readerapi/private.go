@@ -19,8 +19,8 @@ type Position struct {
 	In      uint64    `json:"in,omitempty"`
 	// LeftOut are the snapshot's other processes, whose groups the user's ticket leaves out.
 	LeftOut []api.Process `json:"left_out,omitempty"`
-	// WasSet says that a live `set` has changed the First since the snapshot.
-	WasSet bool `json:"was_set,omitempty"`
+	// Doubt, if it is not empty, says why no step is certain, as an edge does.
+	Doubt string `json:"doubt,omitempty"`
 	// User is whose turn the work takes.
 	User string `json:"user"`
 }

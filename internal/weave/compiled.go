@@ -5,24 +5,29 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+
+	"lull.example/lull/internal/weave/addresses"
 )
 
 // A link may come long after a compile, and an overlay gives the compiler other files than the disk has. So
 // each package's archive gets one more member, which the linker ignores: its files as they were compiled.
+// The program's own packages get another, with what only their checked types show.
 
 const (
-	textsMember  = "lull.texts"
-	archiveMagic = "!<arch>\n"
+	textsMember     = "lull.texts"
+	addressesMember = "lull.addresses"
+	archiveMagic    = "!<arch>\n"
 	// A member's header has its name, up to nameEnd, and its size in decimal.
 	headerBytes, nameEnd, sizeAt, sizeEnd = 60, 16, 48, 58
 )
 
-// compileKeepingTexts is compile. Outside the standard library, it also keeps the files for CompiledTexts.
+// compileKeepingTexts is compile. Outside the standard library, it also keeps the files for ReadCompiled.
 func compileKeepingTexts(args []string) error {
 	if !slices.Contains(args, "-pack") || slices.Contains(args, "-std") {
 		return compile(args)
@@ -39,12 +44,17 @@ func compileKeepingTexts(args []string) error {
 	if err := addRewritten(texts, args); err != nil {
 		return err
 	}
-	data, _ := json.Marshal(texts)
-	archive, err := os.OpenFile(outputs(args)[0], os.O_WRONLY|os.O_APPEND, 0)
+	return addMember(outputs(args)[0], textsMember, texts)
+}
+
+// addMember appends a value to a package's archive, as JSON.
+func addMember(path, name string, value any) error {
+	data, _ := json.Marshal(value)
+	archive, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(archive, "%-16s%-12d%-6d%-6d%-8o%-10d`\n%s%s", textsMember, 0, 0, 0, 0o644, len(data), data, "\n"[:len(data)%2])
+	_, err = fmt.Fprintf(archive, "%-16s%-12d%-6d%-6d%-8o%-10d`\n%s%s", name, 0, 0, 0, 0o644, len(data), data, "\n"[:len(data)%2])
 	return errors.Join(err, archive.Close())
 }
 
@@ -66,43 +76,57 @@ func readTexts(args []string) map[string]string {
 	return texts
 }
 
-// CompiledTexts returns the files of a link's packages: by import path, and then by the program's name
-// for a file. The standard library has none, and one that the go command generated, as for cgo, is empty.
-func CompiledTexts(link []string) (map[string]map[string]string, error) {
+// Compiled is what the compiles of a link's packages have noted. Files go by the program's names for them.
+type Compiled struct {
+	// Texts has the files that the compiler read, which the disk may not have by the time of the link: by import path, and then by file.
+	// The standard library has none, and one that the go command generated, as for cgo, is empty.
+	Texts map[string]map[string]string
+	// Addresses has each of the program's own files whose types could be checked.
+	Addresses map[string]addresses.Uses
+}
+
+// ReadCompiled takes the linker's command.
+func ReadCompiled(link []string) (Compiled, error) {
+	all := Compiled{map[string]map[string]string{}, map[string]addresses.Uses{}}
 	imports, err := readImportConfig(flagValue(link, "-importcfg"))
 	if err != nil {
-		return nil, err
+		return all, err
 	}
-	all := map[string]map[string]string{}
 	for importPath, archive := range imports.archives {
-		if all[importPath], err = textsIn(archive); err != nil {
-			return nil, fmt.Errorf("read the archive of %s: %w", importPath, err)
+		var texts map[string]string
+		var uses map[string]addresses.Uses
+		if err := readMembers(archive, map[string]any{textsMember: &texts, addressesMember: &uses}); err != nil {
+			return all, fmt.Errorf("read the archive of %s: %w", importPath, err)
 		}
+		all.Texts[importPath] = texts
+		maps.Copy(all.Addresses, uses)
 	}
 	return all, nil
 }
 
-// textsIn returns nil for an archive that has none.
-func textsIn(archive string) (texts map[string]string, _ error) {
+// readMembers decodes those of some members that an archive has, by their names.
+func readMembers(archive string, into map[string]any) error {
 	file, err := os.Open(archive)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
 	header := make([]byte, headerBytes)
 	for at := int64(len(archiveMagic)); ; {
 		if _, err := file.ReadAt(header, at); errors.Is(err, io.EOF) {
-			return nil, nil
+			return nil
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 		size, err := strconv.ParseUint(strings.TrimSpace(string(header[sizeAt:sizeEnd])), 10, 63)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if at += headerBytes; strings.TrimSpace(string(header[:nameEnd])) == textsMember {
-			err := json.NewDecoder(io.NewSectionReader(file, at, int64(size))).Decode(&texts)
-			return texts, err
+		at += headerBytes
+		if value, isWanted := into[strings.TrimSpace(string(header[:nameEnd]))]; isWanted {
+			if err := json.NewDecoder(io.NewSectionReader(file, at, int64(size))).Decode(value); err != nil {
+				return err
+			}
 		}
 		at += int64(size + size%2)
 	}

@@ -13,11 +13,13 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"lull.example/lull/internal/base/goparse"
 	"lull.example/lull/internal/base/lazy"
+	"lull.example/lull/internal/weave/addresses"
 	"lull.example/lull/internal/weave/keep"
 	"lull.example/lull/internal/weave/turns"
 )
@@ -61,11 +63,14 @@ type ownCompile struct {
 	positions      *token.FileSet
 	// unparsed has the errors of files with syntax that lull does not know, or with mistakes.
 	unparsed []error
+
+	mu        sync.Mutex                // guards addresses
+	addresses map[string]addresses.Uses // by the program's name for a file
 }
 
 // compileOwn compiles a package once, with the edits of packages keep and turns.
 func compileOwn(command, files []string) error {
-	c := &ownCompile{command: command, files: files, dir: workFolder(command), positions: token.NewFileSet()}
+	c := &ownCompile{command: command, files: files, dir: workFolder(command), positions: token.NewFileSet(), addresses: map[string]addresses.Uses{}}
 	var err error
 	if c.imports, err = readImportConfig(flagValue(command, "-importcfg")); err != nil {
 		return err
@@ -85,10 +90,23 @@ func compileOwn(command, files []string) error {
 			fmt.Fprintf(os.Stderr, "lull: warning: few variables of this file will be readable, since lull, built with %s, cannot parse it: %v\n", runtime.Version(), err)
 		}
 	}
-	if !edited {
-		return nil
+	if edited {
+		err = c.compileEdited()
 	}
-	return c.compileEdited()
+	if err != nil || mistake != nil || !slices.Contains(command, "-pack") {
+		return err
+	}
+	return addMember(outputs(command)[0], addressesMember, c.addresses)
+}
+
+// around is keep.Package.Around. It also notes how the file uses addresses, while its types are at hand.
+func (c *ownCompile) around(file keep.File) (early, late []keep.Edit) {
+	name := rewritePath(c.positions.Position(file.Tree.Package).Filename, lastFlagValue(c.command, "-trimpath"))
+	uses := addresses.Find(c.positions, file.Tree, file.Info)
+	c.mu.Lock()
+	c.addresses[filepath.ToSlash(name)] = uses
+	c.mu.Unlock()
+	return turns.Edits(file)
 }
 
 func (c *ownCompile) compileUnedited() error { return runTool(slices.Concat(c.command, c.files)) }
@@ -113,7 +131,7 @@ func (c *ownCompile) parse() error {
 // edit gives the sources their edits, and returns the first mistake that it found in them.
 func (c *ownCompile) edit() (edited bool, mistake error) {
 	p := keep.Package{Path: flagValue(c.command, "-p"), Positions: c.positions, Importer: c.imports.importer(c.positions), Optimised: !slices.Contains(c.command, "-N")}
-	p.FusesProducts, p.Around = os.Getenv("GOAMD64") >= "v3", turns.Edits
+	p.FusesProducts, p.Around = os.Getenv("GOAMD64") >= "v3", c.around
 	p.SharesLoopVariables, p.BarsLineDirectives = map[*ast.File]bool{}, map[*ast.File]bool{}
 	for i, s := range c.sources {
 		if c.unparsed[i] == nil {

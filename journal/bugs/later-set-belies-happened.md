@@ -1,14 +1,20 @@
 # A private step's value `happened`, though the real request had another
 
-**Open in part.** A model tester found it.
+**Fixed.** A model tester found it.
 
 **When.** Someone `set` a variable of that request at a live stop after the snapshot.
 
-**Cause.** The copy knows only its snapshot.
+**Cause.** The copy knows only its snapshot. And a copy can be ahead of the real request, if that is held: it then said that a line had happened which had yet to run.
 
-**Fix.** The coordinator stores the fleet time of each process's last live `set` before it makes the change. Steps from that process's earlier snapshots are then `predicted`, under the same ids.
-That errs one way: the `set` may have been in another request, or up to a second of fleet time before the snapshot. It costs one more commit for each live `set`.
+**Fix.** `stacks.DoubtOf` makes every step `predicted`, under the same ids, in three cases.
 
-**Left.** A step that is read while the real request still waits at a live stop has not happened yet, so a later `set` belies it. A saved file does not carry the time of the last `set`.
+- One of the snapshot's processes has had a live `set` since. The coordinator stores that time before it makes the change, which costs one commit.
+- The request's goroutine is at a live stop, or someone holds the fleet less than a second of fleet time after the snapshot. Only then can a `set` still come before the edge.
+- The snapshot is in a file that was saved while one of those held.
 
-**Test.** `TestAColleaguesSetEndsWhatHappened` in `e2e/private` checks the fix, and is expected to fail for a step that is read before the `set`.
+**Why that is enough.** What happened is at most 400 million instructions with no wait among them, which the real goroutine runs in well under a second, and a hundred times faster than a copy does.
+So when a step is read and nobody holds the fleet, the real request has passed it, and no later `set` can change that. The exception is a goroutine that got no core for all the time that the step took, and was then stopped and changed. Reading again says so.
+
+It errs one way: the `set` may have been in another request, or long after the edge.
+
+**Test.** `TestAColleaguesSetEndsWhatHappened` in `e2e/private`.

@@ -1,9 +1,11 @@
 # A private `step --libraries` fails, after running to the request's end
 
-**Open.** A model tester found it.
+**Fixed.** A model tester found it.
 
-**When.** It enters assembly that jumps over data, as `crypto/internal/boring/sig.StandardCrypto` does.
+**When.** It entered assembly that jumps over data, as `crypto/internal/boring/sig.StandardCrypto` does.
 
-**Cause.** The step's plan has no place that the copy then meets. The likely cause, which has not been confirmed, is that the planner decodes the data as code.
+**Cause.** `reader/machine` decoded the data as code. The last false instruction took in the `RET`, so the jump led to no instruction, and the planner saw a function that never returns. A live step had the same plan.
 
-**Test.** `TestOddCodeIsSteppedAsAnyOther` in `e2e/private` is expected to fail.
+**Fix.** In assembly, bytes that a jump passes over are left out if they are no whole instructions.
+
+**Test.** `TestOddCodeIsSteppedAsAnyOther` in `e2e/private`.

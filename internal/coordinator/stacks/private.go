@@ -103,7 +103,7 @@ func (c *Service) privateScene(ctx context.Context, id string) (Scene, error) {
 // prepareSteps leaves other groups' processes out of the scene's private steps, so that none of their code runs for the caller.
 // It also finds whether any of those steps can be said to have happened.
 func (s *Scene) prepareSteps(ctx context.Context) (err error) {
-	if s.wasSet, err = s.wasSetSince(s.first().Incarnation, s.first().Hit.Time); err != nil {
+	if s.doubt, err = s.DoubtOf(s.first()); err != nil {
 		return err
 	}
 	s.groups = access.GroupsOf(ctx)
@@ -137,7 +137,7 @@ func (s Scene) mayNeedLeftOut(err error) error {
 func (s Scene) first() *snapshot.Moment { return cmp.Or(s.origin, s.Moment) }
 
 func (s Scene) snapshotKey() string {
-	return fmt.Sprint(s.Kept.Name, " ", s.first().Hit.ID, " ", s.groups, " ", s.wasSet)
+	return fmt.Sprint(s.Kept.Name, " ", s.first().Hit.ID, " ", s.groups, " ", s.doubt)
 }
 
 func (s Scene) positionKey(path string) [2]string { return [2]string{s.snapshotKey(), path} }
@@ -186,7 +186,7 @@ func (s Scene) firstBuild() target.BuildID {
 // position says where each of the snapshot's processes is now.
 func (s Scene) position(user, path string) readerapi.Position {
 	first := s.first()
-	at := readerapi.Position{Snapshot: s.snapshotKey(), Path: path, First: first.Incarnation, In: s.Moment.Incarnation, User: user, LeftOut: s.leftOut(), WasSet: s.wasSet}
+	at := readerapi.Position{Snapshot: s.snapshotKey(), Path: path, First: first.Incarnation, In: s.Moment.Incarnation, User: user, LeftOut: s.leftOut(), Doubt: s.doubt}
 	for _, member := range first.Members {
 		incarnation := member.Process.Incarnation
 		if member.Gap != "" || !s.groups.Allow(member.Process.Group) {

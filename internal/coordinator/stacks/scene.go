@@ -53,8 +53,7 @@ type Scene struct {
 	// knownCallers, if it is not nil, has the api.Segment of those that need no reading, by link, and gets the others.
 	knownCallers *sync.Map
 	copies       *stopCopies // nil but for the first reading of a stop
-	// wasSet says that a live `set` has changed the snapshot's first process since.
-	wasSet bool
+	doubt        string      // see DoubtOf
 }
 
 func (c *Service) liveScene() Scene { return Scene{Service: c, standstill: c.Floor.Standstill()} }

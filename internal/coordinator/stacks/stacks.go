@@ -51,6 +51,8 @@ type Service struct {
 	Clock     *clock.Clock
 	Floor     *floor.Floor
 	Reach     *reach.Service
+	// SavedDoubt is what DoubtOf said when the snapshot that this coordinator serves was saved to its file.
+	SavedDoubt string
 
 	Fresh       Fresh
 	keptFrames  memo.Cache[[]api.Frame]

@@ -308,6 +308,11 @@ func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part 
 		}
 		return nil
 	}
+	for i := 0; i < len(kept.Moments) && part.Doubt == "" && request.Build == "" && request.Offset == 0; i++ {
+		if part.Doubt, err = c.Stacks.DoubtOf(&kept.Moments[i]); err != nil {
+			return part, err
+		}
+	}
 	if part.Snapshot = c.Snapshots.Describe(kept); request.Build == "" {
 		if err := check(blobs.Snapshots+kept.Name, func() error { return c.Snapshots.Check(ctx, kept) }); err != nil {
 			return part, err

@@ -45,11 +45,11 @@ func toolexecCommand() *cobra.Command {
 				return passExit(err)
 			}
 			if output := slices.Index(args, "-o"); output > 0 && strings.TrimSuffix(filepath.Base(args[0]), ".exe") == "link" {
-				texts, err := weave.CompiledTexts(args)
+				compiled, err := weave.ReadCompiled(args)
 				if err != nil {
 					return err
 				}
-				return source.Compiled(texts).Annotate(args[output+1])
+				return source.Compiled(compiled).Annotate(args[output+1])
 			}
 			return nil
 		},

@@ -41,8 +41,9 @@ func runOpen(cmd *cobra.Command, path string, args []string) error {
 		return fmt.Errorf("%s is not a whole file from `lull save`: %w", path, err)
 	}
 	defer memory.Close()
+	doubt, errDoubt := savedDoubt(path)
 	self, err := os.Executable()
-	if err := errors.Join(err, os.Setenv(home.Variable, dir), os.Setenv(client.HitVariable, hit)); err != nil {
+	if err := errors.Join(err, errDoubt, os.Setenv(home.Variable, dir), os.Setenv(client.HitVariable, hit)); err != nil {
 		return err
 	}
 	slog.SetLogLoggerLevel(slog.LevelError)
@@ -51,7 +52,7 @@ func runOpen(cmd *cobra.Command, path string, args []string) error {
 	serving, end := context.WithCancelCause(cmd.Context())
 	defer end(nil)
 	daemons.Go(func() {
-		end(coordinator.Run(serving, coordinator.Config{Home: h, Listen: "127.0.0.1:0", Saved: true, Snapshots: snapshots.Limits{Bytes: math.MaxInt64 / 2, Life: math.MaxInt64 / 2}}))
+		end(coordinator.Run(serving, coordinator.Config{Home: h, Listen: "127.0.0.1:0", Saved: true, SavedDoubt: doubt, Snapshots: snapshots.Limits{Bytes: math.MaxInt64 / 2, Life: math.MaxInt64 / 2}}))
 	})
 	if awaitFleet(serving); serving.Err() != nil {
 		return context.Cause(serving)

@@ -65,6 +65,19 @@ func unpackSaved(path string, h home.Home) (hit string, memory *os.File, err err
 	return manifest.ID(), memory, nil
 }
 
+// savedDoubt returns a file's api.SavedPart.Doubt.
+func savedDoubt(path string) (string, error) {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return "", err
+	}
+	defer archive.Close()
+	if i := slices.IndexFunc(archive.File, func(entry *zip.File) bool { return entry.Name == client.SavedDoubt }); i >= 0 {
+		return archive.File[i].Comment, nil
+	}
+	return "", nil
+}
+
 // createUnnamed makes a file to which only a symbolic link in a folder leads, through this process.
 func createUnnamed(dir, link string) (*os.File, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"archive/zip"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ const (
 	SavedSnapshot = "snapshot"
 	SavedBuilds   = "builds/"  // and then a build's id
 	SavedSources  = "sources/" // and then that and one of api.SourceParts
+	SavedDoubt    = "doubt"    // its comment is api.SavedPart.Doubt, and it has no data
 )
 
 // Save writes a snapshot, its binaries and their source to one file, which only its owner can read. A failure leaves no file.
@@ -32,6 +34,7 @@ func Save(ctx context.Context, c *rpc.Client, hit, path string) (about api.Snaps
 	}
 	defer file.Close()
 	archive := zip.NewWriter(file)
+	doubt := ""
 	fetch := func(name, build, source string, method uint16) error {
 		entry, err := archive.CreateHeader(&zip.FileHeader{Name: name, Method: method})
 		for request := (api.SavedRequest{Hit: hit, Build: build, Source: source}); err == nil; {
@@ -39,7 +42,7 @@ func Save(ctx context.Context, c *rpc.Client, hit, path string) (about api.Snaps
 			if part, err = api.GetSaved.Call(ctx, c, request); err != nil || len(part.Data) == 0 {
 				break
 			}
-			about, request.Offset = part.Snapshot, request.Offset+int64(len(part.Data))
+			about, doubt, request.Offset = part.Snapshot, cmp.Or(doubt, part.Doubt), request.Offset+int64(len(part.Data))
 			_, err = entry.Write(part.Data)
 		}
 		return err
@@ -57,7 +60,10 @@ func Save(ctx context.Context, c *rpc.Client, hit, path string) (about api.Snaps
 			}
 		}
 	}
-	if err := errors.Join(archive.SetComment(hit), archive.Close()); err != nil {
+	if doubt != "" {
+		_, err = archive.CreateHeader(&zip.FileHeader{Name: SavedDoubt, Comment: doubt})
+	}
+	if err := errors.Join(err, archive.SetComment(hit), archive.Close()); err != nil {
 		return about, err
 	}
 	return about, file.Commit(path)

@@ -114,13 +114,18 @@ func addressLoaded(inst x86.Inst, pc uint64) uint64 {
 // decode returns nil if it cannot decode all of the function.
 func (p *Program) decode(fn *symbols.Func) (c Code) {
 	bytes, entry := p.bytesOf(fn), fn.Entry
+	file, _ := p.table.LineAt(entry)
+	isAssembly := strings.HasSuffix(file, ".s")
 	var insts []x86.Inst
-	for at := 0; at < len(bytes); at += insts[len(insts)-1].Len {
+	for at := 0; at < len(bytes); {
 		inst, err := x86.Decode(bytes[at:])
 		if err != nil {
 			return nil
 		}
 		insts, c = append(insts, inst), append(c, Instruction{PC: entry + uint64(at)})
+		if at += inst.Len; isAssembly { // only assembly has data among its code
+			at += dataAfter(inst, bytes[at:])
+		}
 	}
 	for i, inst := range insts { // also those that only a recovered panic leads to
 		c[i].Transfer, c[i].Returns = transferOf(inst, c[i].PC, fn), inst.Op == x86asm.RET
@@ -163,6 +168,22 @@ func (p *Program) decode(fn *symbols.Func) (c Code) {
 		}
 	}
 	return c
+}
+
+// dataAfter returns how many of the bytes that follow an instruction are data that it jumps over: bytes that are no whole instructions.
+func dataAfter(inst x86.Inst, following []byte) int {
+	distance, isDirect := inst.Args[0].(x86asm.Rel)
+	if inst.Op != x86asm.JMP || !isDirect || distance <= 0 || int(distance) >= len(following) {
+		return 0
+	}
+	for skipped := following[:distance]; len(skipped) > 0; {
+		next, err := x86.Decode(skipped)
+		if err != nil {
+			return int(distance)
+		}
+		skipped = skipped[next.Len:]
+	}
+	return 0
 }
 
 // markEpilogue takes a return. Just before, Go's code gives up the frame and pops the frame pointer: in one instruction, or in two.

@@ -114,7 +114,7 @@ func (g *guide) classify(pc uint64) *instruction {
 	}
 	if call := in.calls[0]; !g.parts.Libraries.IsStandard(call.File) && call.File != generated {
 		edges := g.edgesOf(call.File)
-		if in.mayUseAddress = !edges.IsKnown || edges.AddressesAnywhere; slices.Contains(edges.Addresses, call.Line) {
+		if in.mayUseAddress = !edges.HasAllAddresses; slices.Contains(edges.Addresses, call.Line) {
 			in.always = usesAddress
 		}
 	}

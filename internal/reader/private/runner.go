@@ -78,8 +78,8 @@ func (w *walker) begin() (at *position, err error) {
 		}
 		chain.Goroutines = append(chain.Goroutines, token.Goroutine{Addr: thread.Registers.G()}) // a plain build's chain has none
 		r.position = &position{depth: thread.Depth, line: thread.Line, basis: api.Happened}
-		if w.WasSet {
-			r.basis, r.edge = api.Predicted, "may have met a later `set` in its process"
+		if w.Doubt != "" {
+			r.basis, r.edge = api.Predicted, w.Doubt
 		}
 		if err := r.start(chain, 0, func() error { return r.copy.Resume(thread.Registers) }); err != nil {
 			return err

@@ -23,8 +23,8 @@ type Request struct {
 	First     uint64
 	// LeftOut are its other processes, which the user may not step in.
 	LeftOut []api.Process
-	// WasSet says that a live `set` has changed the First since, so that no step is certain.
-	WasSet bool
+	// Doubt, if it is not empty, says why no step is certain, as an edge does.
+	Doubt string
 	// Hit is the one that the snapshot is of.
 	Hit trap.Hit
 	// Read lends one of them.

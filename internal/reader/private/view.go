@@ -109,7 +109,16 @@ func (v *view) Basis(value api.Variable) api.Basis {
 var asksForAddress = lazy.Regexp(`\b(uintptr|unsafe|reflect)\b`)
 
 func showsMadeUpAddress(v api.Variable) bool {
-	return slices.ContainsFunc(interp.MadeUpPrefixes, func(prefix string) bool { return strings.Contains(v.Value, prefix) }) || slices.ContainsFunc(v.Children, showsMadeUpAddress)
+	return hasMadeUpAddress(v.Value) || slices.ContainsFunc(v.Children, showsMadeUpAddress) || v.Raw != nil && rawShowsMadeUpAddress(*v.Raw)
+}
+
+// rawShowsMadeUpAddress counts a pointer that was not followed, for which clients print the address.
+func rawShowsMadeUpAddress(v api.RawValue) bool {
+	return hasMadeUpAddress(string(v.Text)) || v.Unread && interp.IsMadeUp(v.Addr) || slices.ContainsFunc(v.Parts, rawShowsMadeUpAddress)
+}
+
+func hasMadeUpAddress(text string) bool {
+	return slices.ContainsFunc(interp.MadeUpPrefixes, func(prefix string) bool { return strings.Contains(text, prefix) })
 }
 
 // AsEarlier returns a process of a snapshot as it is seen from a position in another. All of its values are api.Earlier.

@@ -26,11 +26,14 @@ import (
 	"lull.example/lull/internal/base/goparse"
 	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/weave/addresses"
 )
 
-// Compiled has the files that the compiler read, which the disk may not have by the time of the link: by import
-// path, and then by the program's name for a file. Any that is missing or empty is taken as the disk has it.
-type Compiled map[string]map[string]string
+// Compiled is a weave.Compiled. A text that is missing or empty is taken as the disk has it.
+type Compiled struct {
+	Texts     map[string]map[string]string
+	Addresses map[string]addresses.Uses
+}
 
 // Annotate is Compiled.Annotate for a program whose files are all as the disk has them.
 func Annotate(binary string) error { return Compiled{}.Annotate(binary) }
@@ -56,8 +59,12 @@ func (c Compiled) Annotate(binary string) error {
 		return err
 	}
 	a := &annotator{compiled: c, sources: sources, texts: map[string]string{}, cache: openAnnotationCache(), entries: map[string]packed{}}
-	for texts := range maps.Values(c) {
+	for texts := range maps.Values(c.Texts) {
 		maps.Copy(a.texts, texts)
+	}
+	for name, uses := range c.Addresses {
+		_, hasCode := sources[name]
+		a.hasEscape = a.hasEscape || uses.Escapes && hasCode && !strings.HasPrefix(path.Base(name), "_") // cgo's own casts are of C's memory
 	}
 	defer a.cache.trim()
 	var mainFiles []string
@@ -86,6 +93,8 @@ type annotator struct {
 	sources  map[string]sourceFile // its files that have code
 	texts    map[string]string     // those of all its packages
 	cache    annotationCache
+	// hasEscape says that one of its own files may keep a pointer of the wrong type.
+	hasEscape bool
 
 	mu      sync.Mutex // guards entries
 	entries map[string]packed
@@ -122,8 +131,11 @@ func (a *annotator) describeFile(name string, file sourceFile) {
 			return
 		}
 	}
-	entry, err := a.cache.get(fmt.Sprint("digest ", file.library), []string{text}, func() ([]byte, error) {
+	uses, isTyped := a.compiled.Addresses[name]
+	isTyped = isTyped && !a.hasEscape
+	entry, err := a.cache.get(fmt.Sprint("digest ", file.library, isTyped, uses.Lines), []string{text}, func() ([]byte, error) {
 		found := DigestOf(text)
+		found.Edges.Addresses, found.Edges.HasAllAddresses = append(found.Edges.Addresses, uses.Lines...), isTyped && found.Edges.IsKnown
 		if file.library {
 			found.Lines, found.Declarations = nil, nil
 		}

@@ -68,7 +68,7 @@ func (a *annotator) describePackages(file *os.File, mainFiles []string) {
 
 // textsOf returns a package's files by their base names. Only those that the compiler did not get as they are come from the disk.
 func (a *annotator) textsOf(listed listedPackage) (map[string]string, error) {
-	texts, compiled := map[string]string{}, a.compiled[listed.linkedAs]
+	texts, compiled := map[string]string{}, a.compiled.Texts[listed.linkedAs]
 	for name, text := range compiled {
 		if text != "" {
 			texts[path.Base(name)] = text

@@ -21,8 +21,8 @@ type Edges struct {
 	LoadsAnywhere bool `json:"a,omitempty"`
 	// Addresses may turn a pointer into a number.
 	Addresses []int `json:"p,omitempty"`
-	// AddressesAnywhere says that the file gives unsafe.Pointer another name, so any line may.
-	AddressesAnywhere bool `json:"n,omitempty"`
+	// HasAllAddresses says that no other line can. Syntax cannot show that, so only `lull build` says so, from the types that it has checked.
+	HasAllAddresses bool `json:"t,omitempty"`
 	// Maps make a map, for which the compiler takes a random seed. It is empty if the file may itself call the runtime for that.
 	Maps []int `json:"m,omitempty"`
 }
@@ -61,8 +61,6 @@ func findEdges(text string, files *token.FileSet, file *ast.File) Edges {
 			case isNamed(n.Fun, "make") && len(n.Args) > 0 && isMap(n.Args[0]):
 				add(&e.Maps, n.Fun)
 			}
-		case *ast.TypeSpec:
-			e.AddressesAnywhere = e.AddressesAnywhere || isUnsafePointer(n.Type)
 		case *ast.CompositeLit:
 			if isMap(n.Type) {
 				add(&e.Maps, n.Type)

@@ -15,7 +15,6 @@ func TestEdgesHaveWhatMachineCodeDoesNotShow(t *testing.T) {
 		"import \"sync/atomic\"\nvar x = atomic.AddInt64(&y, 1)":             {},
 		"var x = uintptr(p)\nvar y = *(*uintptr)(q)\nvar z uintptr":          {Addresses: []int{2, 3}},
 		"var x = address(u.Pointer(p))\nvar y = v.UnsafePointer()":           {Addresses: []int{2, 3}},
-		"type raw = unsafe.Pointer":                                          {AddressesAnywhere: true},
 		"var x = make(map[int]int)\nvar y = map[int]int{}\nvar z = []int{}":  {Maps: []int{2, 3}},
 		"//go:linkname rand runtime.rand\nvar x = make(map[int]int, rand())": {},
 	} {

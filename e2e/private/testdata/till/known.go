@@ -2,7 +2,7 @@ package main
 
 import "unsafe"
 
-// What the tests of known issues need.
+// Odd code, which once misled private steps.
 
 type rawPointer = unsafe.Pointer
 
