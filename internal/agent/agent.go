@@ -37,6 +37,7 @@ import (
 	"lull.example/lull/internal/inject/launch"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/migrate"
+	"lull.example/lull/internal/segment"
 )
 
 // Config says how to run an agent. Only Home is required once it has joined.
@@ -49,6 +50,7 @@ type Config struct {
 	Users          []int  // who may start services, besides its own user and root
 	PodDir         string // if set, it serves pods through this folder, and nobody else
 	SnapshotMemory int    // the most that it lends to snapshots at a time
+	Disk           int64  // the most that its segments take, or zero for the default
 	// Hold, if set, has the watchdog keep the files of a folder that has been removed.
 	Hold func(members.RunDir) `json:"-"`
 	// Probes leads to the watchdog, which answers them.
@@ -108,6 +110,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer stop()
 	tasks, working := errgroup.WithContext(working)
 	a := newAgent(&host{ctx: working, config: config, db: db})
+	a.segments = segment.Open(config.Home.AgentSegments(), config.Disk)
 	a.governor = governor.New(new(governor.HostMeter), governedFleet{a.host})
 	if err := a.open(); err != nil {
 		return err

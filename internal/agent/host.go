@@ -29,6 +29,7 @@ import (
 	"lull.example/lull/internal/inject/clock"
 	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/segment"
 )
 
 // The host is what all of the agent's services share. Each part guards its own state. Where locks
@@ -61,6 +62,7 @@ type host struct {
 	binaries  *binaries.Keeper
 	outbox    *outbox.Outbox
 	governor  *governor.Governor
+	segments  *segment.Store
 }
 
 func (a *host) describe(p *parked.Thread, intent hostapi.Intent, plan *hostapi.Plan) hostapi.HitRecord {

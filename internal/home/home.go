@@ -73,6 +73,12 @@ func (h Home) Sources() string { return h.Path("sources") }
 // Snapshots holds the coordinator's snapshots.
 func (h Home) Snapshots() string { return h.Path("snapshots") }
 
+// Segments holds the segments of which the coordinator has a copy.
+func (h Home) Segments() string { return h.Path("segments") }
+
+// AgentSegments holds the host's snapshots and hits, and sealed copies of other hosts'.
+func (h Home) AgentSegments() string { return h.Path("agent-segments") }
+
 // AgentBuilds holds the binaries of which the agent keeps a second copy.
 func (h Home) AgentBuilds() string { return h.Path("agent-builds") }
 

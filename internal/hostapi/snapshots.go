@@ -25,6 +25,8 @@ var (
 	LookAhead = rpc.NewMethod[string, View]("agent/look-ahead")
 	// GetChunks, from a reader, gives some chunks of that copy, shrunk, to be stored.
 	GetChunks = rpc.NewMethod[ChunksRequest, [][]byte]("agent/chunks")
+	// WriteDump, from the coordinator, puts that copy in segments on its host's disk. The segments stay pinned until DropDump.
+	WriteDump = rpc.NewMethod[string, Written]("agent/write-dump")
 	// RenewDump and DropDump, from the coordinator, keep that copy for another DumpLife, and free it.
 	RenewDump = rpc.NewMethod[string, api.None]("agent/renew-dump")
 	DropDump  = rpc.NewMethod[string, api.None]("agent/drop-dump")
@@ -165,6 +167,14 @@ type Dumped struct {
 	Surveyed Surveyed `json:"surveyed,omitzero"`
 	// Crowded says that the host has little room for more, until its copies are fetched.
 	Crowded bool `json:"crowded,omitempty"`
+}
+
+// Written answers WriteDump. Either image may be zero.
+type Written struct {
+	// Whole has the process's heap. Own has only the request's own pages, can be read alone, and is kept for longer.
+	Whole snapshot.Stored `json:"whole,omitzero"`
+	Own   snapshot.Stored `json:"own,omitzero"`
+	Lacks string          `json:"lacks,omitempty"`
 }
 
 // A ChunkList describes a copy that is to be stored.

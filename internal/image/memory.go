@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/token"
 )
 
@@ -47,11 +48,12 @@ type Memory struct {
 	starts  []uint64
 }
 
-// A Chunk is some bytes of the file that has the image.
+// A Chunk is a block of a segment, or with no Segment some bytes of the file that has the image.
 type Chunk struct {
-	Offset int64  `cbor:"1,keyasint,omitempty"`
-	Size   int64  `cbor:"2,keyasint"`
-	Coding Coding `cbor:"3,keyasint,omitempty"`
+	Offset  int64      `cbor:"1,keyasint,omitempty"`
+	Size    int64      `cbor:"2,keyasint"`
+	Coding  Coding     `cbor:"3,keyasint,omitempty"`
+	Segment segment.ID `cbor:"4,keyasint,omitempty"`
 }
 
 // A Coding says how a chunk's bytes stand for their contents. Each chunk has its own, so a later one needs no change to the others.

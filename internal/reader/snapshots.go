@@ -74,7 +74,7 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 			defer local.Close()
 			file.ReaderAt = local
 		}
-		process, err = file.Open(kept.Dump)
+		process, err = file.Open(kept.Dump.Chunk(image.Zstd))
 	}
 	if err != nil {
 		return reply, err
@@ -106,7 +106,7 @@ type hostCopy struct {
 // openOnHost reads a copy that has not been stored yet, much as a frozen process is read.
 func (r *reader) openOnHost(ctx context.Context, incarnation uint64, at readerapi.HostCopy) (*target.Copy, *remote, error) {
 	agent, _ := r.agents.get(at.Agent)
-	known, err := snapshot.Cached(snapshot.File{Name: at.Name, Cache: &r.blocks}, snapshot.Block{}, func() (c hostCopy, size int, _ error) {
+	known, err := snapshot.Cached(snapshot.File{Name: at.Name, Cache: &r.blocks}, image.Chunk{}, func() (c hostCopy, size int, _ error) {
 		var view hostapi.View
 		var calls errgroup.Group
 		calls.Go(func() (err error) { c.image, err = call(ctx, agent, hostapi.GetDump, at.Name); return err })

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"reflect"
 	"sync"
+
+	"lull.example/lull/internal/image"
 )
 
 // A Cache keeps the blocks that were read last, up to twice cacheBytes. Its zero value is ready.
@@ -17,13 +19,16 @@ const cacheBytes, entryBytes = 96 << 20, 256
 
 type cacheKey struct {
 	file  string
-	block Block
+	chunk image.Chunk
 	kind  reflect.Type // a damaged file may name one block as two things
 }
 
 // Cached returns what load has made of a block, and keeps that with its size.
-func Cached[Value any](f File, at Block, load func() (Value, int, error)) (Value, error) {
+func Cached[Value any](f File, at image.Chunk, load func() (Value, int, error)) (Value, error) {
 	c, key := f.Cache, cacheKey{f.Name, at, reflect.TypeFor[Value]()}
+	if at.Segment != 0 { // snapshots share such a block
+		key.file = ""
+	}
 	type sized struct {
 		value Value
 		size  int

@@ -3,6 +3,8 @@ package snapshot
 import (
 	"context"
 	"io"
+
+	"lull.example/lull/internal/image"
 )
 
 // Check reads every block that a reading of a file could need, and fails with ErrDamaged unless all are as they were written.
@@ -11,10 +13,10 @@ func Check(ctx context.Context, file io.ReaderAt, size int64) error {
 	if err != nil {
 		return err
 	}
-	f, checked := File{ReaderAt: file, Cache: new(Cache)}, map[Block]bool{}
+	f, checked := File{ReaderAt: file, Cache: new(Cache)}, map[image.Chunk]bool{}
 	for _, moment := range m.Moments {
 		for _, member := range moment.Members {
-			if err := f.checkImage(ctx, member.Dump, checked); err != nil {
+			if err := f.checkImage(ctx, member.Dump.Chunk(image.Zstd), checked); err != nil {
 				return err
 			}
 		}
@@ -23,7 +25,7 @@ func Check(ctx context.Context, file io.ReaderAt, size int64) error {
 	return err
 }
 
-func (f File) checkImage(ctx context.Context, at Block, checked map[Block]bool) error {
+func (f File) checkImage(ctx context.Context, at image.Chunk, checked map[image.Chunk]bool) error {
 	if at.Size == 0 || checked[at] {
 		return nil
 	}
@@ -40,5 +42,5 @@ func (f File) checkImage(ctx context.Context, at Block, checked map[Block]bool) 
 			return err
 		}
 	}
-	return f.checkImage(ctx, BlockOf(m.Memory.Base), checked)
+	return f.checkImage(ctx, m.Memory.Base, checked)
 }

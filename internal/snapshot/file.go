@@ -21,6 +21,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/weighed"
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
@@ -67,6 +68,15 @@ type Moment struct {
 	Unasked bool `json:"unasked,omitempty"`
 	// Running says that the fleet was not paused, so each process is of its own moment.
 	Running bool `json:"running,omitempty"`
+}
+
+// A Stored image is in segments.
+type Stored struct {
+	Image image.Chunk `json:"image"`
+	// Segments has all that it takes to read the image: its own, and its bases'.
+	Segments []segment.Receipt `json:"segments"`
+	// Bytes counts those that were written for it.
+	Bytes int64 `json:"bytes"`
 }
 
 // A Member is one of the request's processes.
@@ -141,8 +151,7 @@ func Pack(value any) []byte {
 	return Compress(data)
 }
 
-// expand refuses a block that has more than most bytes.
-func expand(file io.ReaderAt, at Block, most int) ([]byte, error) {
+func readBlock(file io.ReaderAt, at Block) ([]byte, error) {
 	if at.Offset < 0 || at.Size <= 0 || at.Size > MaxBlock || at.Offset > math.MaxInt64-at.Size {
 		return nil, ErrDamaged
 	}
@@ -155,6 +164,15 @@ func expand(file io.ReaderAt, at Block, most int) ([]byte, error) {
 	if _, err := file.ReadAt(packed, at.Offset); errors.Is(err, io.EOF) {
 		return nil, ErrDamaged
 	} else if err != nil {
+		return nil, err
+	}
+	return packed, nil
+}
+
+// expand refuses a block that has more than most bytes.
+func expand(f File, at image.Chunk, most int) ([]byte, error) {
+	packed, err := f.Block(at)
+	if err != nil {
 		return nil, err
 	}
 	var header zstd.Header
@@ -171,7 +189,7 @@ func expand(file io.ReaderAt, at Block, most int) ([]byte, error) {
 
 // unpack decodes a value of at most some bytes, and returns the memory that it takes.
 func unpack(file io.ReaderAt, at Block, most int, value any) (weight int, _ error) {
-	data, err := expand(file, at, most)
+	data, err := expand(File{ReaderAt: file}, at.Chunk(image.Zstd), most)
 	if err != nil {
 		return 0, err
 	}

@@ -42,7 +42,7 @@ func readSample(file []byte) (byte, error) {
 	if err != nil {
 		return 0, err
 	}
-	p, err := File{ReaderAt: bytes.NewReader(file), Cache: new(Cache)}.Open(manifest.Moments[0].Members[0].Dump)
+	p, err := File{ReaderAt: bytes.NewReader(file), Cache: new(Cache)}.Open(manifest.Moments[0].Members[0].Dump.Chunk(image.Zstd))
 	if err != nil {
 		return 0, err
 	}
@@ -94,7 +94,7 @@ func TestASnapshotOfFormat1Opens(t *testing.T) {
 	text, _, err := file.Source(m.Sources, "b", "main.go")
 	got := []any{m.Owner, m.Held, m.Builds(), m.Processes(), m.Moments[0].Hit.Time.UnixNano(), text, err}
 	for _, moment := range m.Moments {
-		p := must.Get(file.Open(moment.Members[0].Dump))
+		p := must.Get(file.Open(moment.Members[0].Dump.Chunk(image.Zstd)))
 		p.Incarnation = 5 // as a reader has it from the member
 		pc, sp := p.Original(1, 10)
 		got = append(got, moment.Hit.ID, moment.Unasked, len(moment.Members), p.Identity(), must.Get(p.Frozen())[2].Registers.PC, pc, sp)
@@ -128,9 +128,9 @@ func TestASnapshotOfFormat2OpensWhole(t *testing.T) {
 		t.Errorf("the hit's thread is %+v", hit)
 	}
 	for step, moment := range m.Moments {
-		old := must.Get(File{ReaderAt: bytes.NewReader(data), Cache: new(Cache)}.Open(moment.Members[0].Dump))
+		old := must.Get(File{ReaderAt: bytes.NewReader(data), Cache: new(Cache)}.Open(moment.Members[0].Dump.Chunk(image.Zstd)))
 		packed := Pack(old.Image)
-		anew := must.Get(File{ReaderAt: bytes.NewReader(slices.Concat(data, packed)), Cache: new(Cache)}.Open(Block{Offset: int64(len(data)), Size: int64(len(packed))}))
+		anew := must.Get(File{ReaderAt: bytes.NewReader(slices.Concat(data, packed)), Cache: new(Cache)}.Open(image.Chunk{Offset: int64(len(data)), Size: int64(len(packed))}))
 		for _, p := range []*target.Copy{old, anew} {
 			memory := make([]byte, 3*PageSize)
 			must.Get(p.ReadAt(memory, sampleAddr))
@@ -231,7 +231,7 @@ func TestAVeryRegularDumpOpens(t *testing.T) {
 		d.Zero = append(d.Zero, image.Range{Addr: 0xc0_0000_0000 + 2*i*PageSize, Size: PageSize})
 	}
 	for _, packed := range [][]byte{threads, Pack(d), Pack(m), Pack(image.Image{Memory: image.Memory{Zero: d.Zero}})} {
-		_, err := File{ReaderAt: bytes.NewReader(packed), Cache: new(Cache)}.Open(Block{Size: int64(len(packed))})
+		_, err := File{ReaderAt: bytes.NewReader(packed), Cache: new(Cache)}.Open(image.Chunk{Size: int64(len(packed))})
 		must.Succeed(t, err)
 	}
 }
@@ -257,7 +257,7 @@ func FuzzManifest(f *testing.F) {
 		_, _, err = file.Source(m.Sources, "b", "main.go")
 		check(err)
 		for _, member := range m.Moments[0].Members {
-			if p, err := file.Open(member.Dump); check(err) {
+			if p, err := file.Open(member.Dump.Chunk(image.Zstd)); check(err) {
 				got := []byte{1}
 				if _, err := p.ReadAt(got, sampleAddr); check(err) && got[0] != 1 {
 					t.Errorf("read %d", got[0])

@@ -47,9 +47,9 @@ func unshrink(shrunk []byte) ([]byte, error) {
 func (f File) chunk(at image.Chunk) ([]byte, error) {
 	switch at.Coding {
 	case image.Zstd:
-		return expand(f, BlockOf(at), ChunkSize)
+		return expand(f, at, ChunkSize)
 	case image.S2ThenZstd:
-		shrunk, err := expand(f, BlockOf(at), s2.MaxEncodedLen(ChunkSize))
+		shrunk, err := expand(f, at, s2.MaxEncodedLen(ChunkSize))
 		if err != nil {
 			return nil, err
 		}

@@ -40,7 +40,7 @@ func (f *file) store(c *Copy, base snapshot.Block) snapshot.Block {
 }
 
 func (f *file) open(at snapshot.Block) *target.Copy {
-	return must.Get(snapshot.File{ReaderAt: bytes.NewReader(f.bytes), Cache: new(snapshot.Cache)}.Open(at))
+	return must.Get(snapshot.File{ReaderAt: bytes.NewReader(f.bytes), Cache: new(snapshot.Cache)}.Open(at.Chunk(image.Zstd)))
 }
 
 // stored closes a copy, and returns it as a file of its own has it.
