@@ -127,6 +127,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return a.keepToRation(working) })
 	tasks.Go(func() error { return a.orders.KeepFiled(working) })
 	tasks.Go(a.hits.watchRings)
+	tasks.Go(func() error { a.segments.Scrub(working); return nil })
 	tasks.Go(func() error { return a.peers.FindSilent(working, a.unanswered) })
 	tasks.Go(func() error { return a.hits.watchRuns(working) })
 	tasks.Go(func() error { return watchFreezer(working, a.freezer) })

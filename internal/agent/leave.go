@@ -6,32 +6,56 @@ import (
 	"maps"
 	"time"
 
+	"lull.example/lull/internal/agent/session"
+	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 )
 
 // handOverPatience is how long a host that leaves waits for passes that do not move.
 const handOverPatience = 2 * time.Second
 
-// StoringPatience is how long a host that leaves waits for its snapshots. It must still leave within the 30 s that Kubernetes gives a pod.
+// StoringPatience is how long a host that leaves waits for its snapshots and segments. It must still leave within the 30 s that Kubernetes gives a pod.
 const StoringPatience = 20 * time.Second
 
-// awaitSnapshots waits for the snapshots that need this host, since their copies end with the agent. A coordinator that is lost fetches none.
+// awaitSnapshots waits for the snapshots that need this host, since their copies end with the agent, and then hands over its segments.
+// A coordinator that is lost takes neither.
 func (a *agent) awaitSnapshots() {
 	const period = 10 * time.Millisecond
+	ctx, cancel := context.WithTimeout(a.ctx, StoringPatience)
+	defer cancel()
+	defer a.handOverSegments(ctx)
 	isNeeded := func() bool { return a.uplink.Connected() && (a.keeping.HasCopies() || a.hits.storing.Load() > 0) }
 	if !isNeeded() {
 		return
 	}
 	slog.Info("waiting for this host's snapshots to be stored")
-	ctx, cancel := context.WithTimeout(a.ctx, StoringPatience)
-	defer cancel()
 	for ; isNeeded(); notify.Sleep(ctx, period) {
 		if ctx.Err() != nil {
 			slog.Warn("this host leaves before all of its snapshots are stored")
 			return
 		}
+	}
+}
+
+// handOverSegments waits until other machines have all that this disk has. A new leader is asked again.
+func (a *agent) handOverSegments(ctx context.Context) {
+	for a.segments.Room().Used > 0 {
+		joining, cancel := context.WithDeadline(ctx, a.uplink.LastHeard().Add(session.LeavePatience))
+		err := a.uplink.AwaitSession(joining)
+		if cancel(); err == nil {
+			if _, err = uplink.Call(ctx, &a.uplink, hostapi.HandOverSegments, api.None{}); err == nil {
+				return
+			}
+			if ctx.Err() == nil && (rpc.CodeOf(err) != rpc.Failed || !a.uplink.Connected()) {
+				notify.Sleep(ctx, uplink.RetryPause)
+				continue
+			}
+		}
+		slog.Warn("this host leaves before other machines have all of its segments; what has a second copy is copied from there", "error", err)
+		return
 	}
 }
 

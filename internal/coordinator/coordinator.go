@@ -28,6 +28,7 @@ import (
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/coordinator/roster"
+	"lull.example/lull/internal/coordinator/segments"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
@@ -136,6 +137,8 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 	defer stop()
 	background.Go(func() { c.roster.Run(running) })
 	background.Go(func() { c.followClock(running) })
+	background.Go(func() { c.segments.Run(running) })
+	background.Go(func() { c.keepHouse(running, c.segments.Sweep) })
 	background.Go(func() { c.costs.Follow(running) })
 	background.Go(func() { c.keepHouse(running, c.costs.Sample) })
 	background.Go(func() { c.keepHouse(running, c.endWhatIsDue) })
@@ -192,6 +195,9 @@ func (c *coordinator) open(config Config) (err error) {
 		return err
 	}
 	c.orders.InGroup = !c.member.IsAlone()
+	if c.segments, err = segments.Open(c.ctx, c.db, c.sites); err != nil {
+		return err
+	}
 	c.tickets.Orders = c.orders
 	c.tickets.RecallRevocations()
 	c.orders.Retry() // a new fleet's are not stored yet

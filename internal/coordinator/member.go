@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -32,6 +33,7 @@ import (
 	"lull.example/lull/internal/front/web"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/migrate"
+	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -44,6 +46,8 @@ type member struct {
 	issuer    *ticket.Issuer
 	front     front
 	mirror    *blobs.Mirror
+	segments  *segment.Store
+	toSelf    *rpc.Client                  // as another coordinator would call it
 	floor     atomic.Pointer[floor.Floor]  // the present term's
 	hosts     atomic.Pointer[hosts.Table]  // likewise
 	keepDoubt atomic.Pointer[func() error] // likewise
@@ -104,7 +108,7 @@ func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
 	if config.Restore == "" {
 		restore.NotePlainStart(config.Home, db, join != nil)
 	}
-	m := &member{config: config}
+	m := &member{config: config, segments: segment.Open(config.Home.Segments(), math.MaxInt64/1024)}
 	m.port, err = listen(db, config.Listen, config.Home)
 	if err != nil {
 		return err
@@ -117,6 +121,7 @@ func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
 
 	m.mirror = &blobs.Mirror{Home: string(config.Home), Member: m.Member, SnapshotLife: config.Snapshots.LifeOrDefault()}
 
+	defer m.toSelf.Close()
 	var background sync.WaitGroup
 	defer background.Wait()
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
@@ -133,6 +138,7 @@ func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
 	background.Go(func() { m.rememberCoordinators(serving) })
 	background.Go(func() { m.rememberRevocations(serving) })
 	background.Go(func() { m.mirror.Run(serving) })
+	background.Go(func() { m.segments.Scrub(serving) })
 	slog.Info("coordinator listening", "address", m.address)
 	err = m.Run(ctx, func(term *replica.Term) error { return m.serveTerm(ctx, term) })
 	stopServing()
@@ -184,6 +190,7 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 		return err
 	}
 	peer := m.issuer.Issue("", access.Coordinator)
+	m.toSelf = rpc.NewClient(local, peer.Coordinator, peer.Secret)
 	m.Member, err = replica.Open(replica.Config{
 		State: db, LogPath: h.CoordinatorLog(), Address: m.address, Seeds: seeds,
 		Dial:          func(address string) *rpc.Client { return rpc.NewClient(address, peer.Coordinator, peer.Secret) },
@@ -209,6 +216,7 @@ func (m *member) routes() http.Handler {
 	web.Register(mux)
 	m.Register(mux)
 	m.mirror.Register(mux, m.Guard)
+	m.segments.Handle(mux, access.CoordinatorsOnly(m.issuer), m.guardSegments)
 	getKey.Handle(mux, maxRequestBytes, m.Guard, func(context.Context, api.None) ([]byte, error) { return m.issuer.KeyFile(), nil })
 	rpc.ServeLead(mux, m.isIssued, &m.Changed, m.front.lead)
 	mux.Handle("POST /api/", &m.front)

@@ -126,6 +126,8 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.Callers.Handle(mux, hostapi.MaxRequestBytes, host, c.stacks.CopyCallers)
 	hostapi.ReadPasses.Handle(mux, hostapi.MaxRequestBytes, host, c.readPasses)
 	hostapi.GetRoots.Handle(mux, limit, host, c.stacks.GetRoots)
+	hostapi.Secure.Handle(mux, hostapi.MaxRequestBytes, host, c.secure)
+	hostapi.HandOverSegments.Handle(mux, limit, host, c.handOverSegments)
 	hostapi.Keep.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.Keep)
 	return mux
 }

@@ -28,6 +28,7 @@ import (
 	"lull.example/lull/internal/coordinator/requests"
 	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/coordinator/roster"
+	"lull.example/lull/internal/coordinator/segments"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/coordinator/sources"
 	"lull.example/lull/internal/coordinator/stacks"
@@ -59,6 +60,7 @@ type coordinator struct {
 	blobs       *blobs.Store
 	binaries    *builds.Store
 	sourceFiles builds.Sources
+	segments    *segments.Index
 	snapshots   *snapshots.Store
 	backlog     backlog.Backlog
 	readers     *readers.Pool
@@ -136,6 +138,7 @@ func (c *coordinator) wire() {
 	}
 	c.importer = &restore.AuditImporter{Audit: c.audit, Tickets: c.tickets, IsSafe: c.hasThree}
 	c.saving = &restore.Backups{Ctx: c.ctx, Home: c.member.config.Home, DB: c.db, Key: c.member.issuer.KeyFile(), Audit: c.audit, Mend: c.blobs.Mend}
+	c.saving.Segments = c.segments
 	c.saving.AwaitStoring = c.taking.AwaitStoring
 	c.saving.LacksFiles = func() bool { return c.blobs.Lacks("") }
 	c.metrics = status.NewMetrics(c.status)

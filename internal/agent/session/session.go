@@ -269,18 +269,23 @@ func (s *Session) address() string {
 }
 
 // Guard admits only the coordinator of the latest session.
-func (s *Session) Guard(r *http.Request) (context.Context, error) { return s.admit(r, false) }
+func (s *Session) Guard(r *http.Request) (context.Context, error) { return s.admit(r, nil) }
 
 // GuardReading admits that coordinator's readers too.
 func (s *Session) GuardReading(r *http.Request) (context.Context, error) {
-	return s.admit(r, true)
+	return s.admit(r, hostapi.ReadSecret)
 }
 
-func (s *Session) admit(r *http.Request, readers bool) (context.Context, error) {
+// GuardSegments admits whoever that coordinator has sent for sealed segments.
+func (s *Session) GuardSegments(r *http.Request) (context.Context, error) {
+	return s.admit(r, hostapi.SegmentSecret)
+}
+
+func (s *Session) admit(r *http.Request, lesser func(session string) string) (context.Context, error) {
 	offered, _ := rpc.Credentials(r)
 	is := func(secret string) bool { return subtle.ConstantTimeCompare([]byte(offered), []byte(secret)) == 1 }
 	matches := func(secret string) bool {
-		return secret != "" && (is(secret) || readers && is(hostapi.ReadSecret(secret)))
+		return secret != "" && (is(secret) || lesser != nil && is(lesser(secret)))
 	}
 	if !s.config.Uplink.Admits(r.Context(), matches) {
 		return nil, rpc.Errorf(rpc.Unauthenticated, "this agent answers only its coordinator")

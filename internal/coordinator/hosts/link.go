@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -31,6 +32,7 @@ type Link struct {
 	Backups    []string // that the host had as it joined
 	Client     *rpc.Client
 	Contact    readerapi.Contact // for readers
+	Segments   segment.Contact   // for readers and other stores
 	Ctx        context.Context   // ends with the session
 
 	address   netip.AddrPort
@@ -60,6 +62,7 @@ func NewLink(ctx context.Context, request hostapi.JoinRequest, address netip.Add
 		machineID: request.Boot.Machine,
 		Client:    rpc.NewClient(address.String(), request.Fingerprint, request.Session),
 		Contact:   readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)},
+		Segments:  segment.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.SegmentSecret(request.Session)},
 	}
 	l.intents.Store(&request.Orders.Intents)
 	l.returned.Store(new(time.Now()))

@@ -20,14 +20,18 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/segments"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/segment"
 )
 
 // A backup is a tar archive in zstd, whose checksum shows damage. It has these, by their names in a home: idFile, the key,
 // the database, and the folders. The folders' files have their own times, and the rest that of the database.
 const idFile = "lull-backup-1"
 
-func folders(h home.Home) []string { return []string{h.Snapshots(), h.Builds(), h.Sources()} }
+func folders(h home.Home) []string {
+	return []string{h.Snapshots(), h.Builds(), h.Sources(), h.Segments()}
+}
 
 const (
 	partBytes = 4 << 20
@@ -42,6 +46,8 @@ type Backups struct {
 	DB    *store.DB
 	Key   []byte // the contents of its file
 	Audit *access.Audit
+	// Segments are fetched from wherever they are. A restored coordinator has them all, and passes them on to the hosts.
+	Segments *segments.Index
 	// LacksFiles reports whether this disk has yet to fetch some from the other coordinators.
 	LacksFiles func() bool
 	// AwaitStoring waits a while for snapshots that are on their way, and returns the hits of those that still are.
@@ -102,11 +108,11 @@ func (b *Backups) begin(storing []string) (id string) {
 		}
 		return err
 	}
-	go func() { _ = writer.CloseWithError(b.write(writer, id, check)) }()
+	go func() { _ = writer.CloseWithError(b.write(ctx, writer, id, check, &s.damaged)) }()
 	return id
 }
 
-func (b *Backups) write(to io.Writer, id string, check func(name string) error) error {
+func (b *Backups) write(ctx context.Context, to io.Writer, id string, check func(name string) error, damaged *[]string) error {
 	packed, err := zstd.NewWriter(to, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
@@ -119,7 +125,14 @@ func (b *Backups) write(to io.Writer, id string, check func(name string) error) 
 		a.add(b.Home.CoordinatorDB(), size, a.at, bytes.WriteTo)
 	})
 	for _, folder := range folders(b.Home) {
-		err = cmp.Or(err, a.err, a.addTree(folder))
+		if folder != b.Home.Segments() {
+			err = cmp.Or(err, a.err, a.addTree(folder))
+		}
+	}
+	for id, length := range b.Segments.Lengths() {
+		if err == nil && !a.addSegment(ctx, b.Segments, id, length) {
+			*damaged = append(*damaged, filepath.Join(filepath.Base(b.Home.Segments()), id.String()))
+		}
 	}
 	if err = cmp.Or(err, a.err); err != nil {
 		return err
@@ -151,6 +164,22 @@ func (a *archive) addBytes(path string, data []byte) {
 		n, err := to.Write(data)
 		return int64(n), err
 	})
+}
+
+// addSegment fills up with zeros what it cannot read. A restored store finds that damage, and mends it if a host has a sound copy.
+func (a *archive) addSegment(ctx context.Context, index *segments.Index, id segment.ID, length int64) (isWhole bool) {
+	isWhole = true
+	a.add(filepath.Join(a.home.Segments(), id.String()), length, a.at, func(to io.Writer) (int64, error) {
+		written, err := index.Export(ctx, to, id, length)
+		if errors.Is(err, segment.ErrLost) || errors.Is(err, segment.ErrDamaged) || errors.Is(err, segment.ErrUnreachable) {
+			isWhole, err = index.WasRemoved(id), nil
+		}
+		for zeros := make([]byte, 32<<10); written < length && err == nil; written += int64(len(zeros)) {
+			_, err = to.Write(zeros[:min(int64(len(zeros)), length-written)])
+		}
+		return length, err
+	})
+	return isWhole
 }
 
 // addTree adds a file or a folder. It follows links, as the coordinator does, and fails at whatever it cannot copy.
