@@ -52,6 +52,13 @@ func (a atlas) launch(host int, role string, megabytes, idleGoroutines int) *fle
 	return process
 }
 
+// replaceUnforkable puts a process that cannot be forked in the place of one of the first three.
+func (a atlas) replaceUnforkable(index int, role string, megabytes int) {
+	fleettest.Stop(a.processes[index])
+	rig.Check(a.T, os.WriteFile(filepath.Join(a.Dir, role+".unforkable"), nil, 0o600))
+	a.processes[index] = a.launch(index%2, role, megabytes, 0)
+}
+
 func (a atlas) address(role string) string {
 	address, _ := os.ReadFile(filepath.Join(a.Dir, role))
 	return string(address)

@@ -78,9 +78,10 @@ func TestABreakpointIsArmedOnceItsSnapshotIsListedAsLost(t *testing.T) {
 
 func TestAPartialSnapshotWithNoBreakpointAdvisesWhatItsUserCanDo(t *testing.T) {
 	t.Parallel()
-	a := startAtlas(t, fleettest.Config{}, 110)
+	a := startAtlas(t, fleettest.Config{}, 0)
 	u := a.Admin
-	has(t, rig.Ask[api.Taken](u, "snapshot", "--group", "router").Hit.Note, "too many to fork", "; `lull break --snapshot --pause` copies more")
+	a.replaceUnforkable(1, "router", 110)
+	has(t, rig.Ask[api.Taken](u, "snapshot", "--group", "router").Hit.Note, "mapped files open", "; `lull break --snapshot --pause` copies more")
 }
 
 func TestASnapshotWhoseLeaderIsLostAtOnceIsStoredOrTakenAgain(t *testing.T) {

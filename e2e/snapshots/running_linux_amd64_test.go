@@ -2,6 +2,8 @@ package snapshots
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -64,16 +66,15 @@ func TestAForkAnswersAsAStopDoes(t *testing.T) {
 	compare(t, "from forks", askAll(c, hit.ID, questions), live)
 }
 
-func TestALargeProcessIsCopiedInAPauseOrInPart(t *testing.T) {
+func TestAProcessThatCannotBeForkedIsCopiedInAPauseOrInPart(t *testing.T) {
 	t.Parallel()
 	a := startAtlas(t, fleettest.Config{}, 0)
 	u := a.Admin
 	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
-	fleettest.Stop(a.processes[0])
-	a.launch(0, "front", 110, 0)
+	a.replaceUnforkable(0, "front", 110)
 	has(t, a.ask(7)(), "24c7")
 	hit := awaitHits(u, b.ID)[0]
-	has(t, hit.Note, "front: only the", "too many to fork unnoticed", "--pause")
+	has(t, hit.Note, "front: only the", "mapped files open", "--pause")
 	equal(t, "its request's value", u.Print("r.URL.RawQuery", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"from=c7"`)
 	far, err := u.Run(t.Context(), "print", "main.ballast[50][70000]", "--hit", hit.ID, "--process", "front")
 	has(t, fmt.Sprint(far, err), "not captured")
@@ -104,11 +105,24 @@ func TestALargeCallerIsWholeAtOnce(t *testing.T) {
 	a := startAtlas(t, fleettest.Config{}, 0)
 	u := a.Admin
 	fleettest.Stop(a.processes[0])
-	a.launch(0, "front", 110, 0)
+	a.launch(0, "front", 200, 0)
 	for city := range 2 {
 		hit := awaitStored(u, a.take(u, city, "router", route, "--snapshot"))
 		equal(t, "a far value", hit.Note+u.Print("main.ballast[50][70000]", "--hit", hit.ID, "--process", "front"), "51")
 	}
+	equal(t, "whether a snapshot paused the fleet", strings.Contains(u.Do("snapshots"), " paused "), false)
+}
+
+func TestAStrangerThatCannotBeForkedPausesNoSnapshot(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u := a.Admin
+	rig.Check(t, os.WriteFile(filepath.Join(a.Dir, "stranger.unforkable"), nil, 0o600))
+	a.launch(0, "stranger", 0, 0)
+	for city := range 2 {
+		equal(t, "the note", awaitStored(u, a.take(u, city, "router", route, "--snapshot")).Note, "")
+	}
+	equal(t, "whether a snapshot paused the fleet", strings.Contains(u.Do("snapshots"), " paused "), false)
 }
 
 func TestAFarCallerIsWhole(t *testing.T) {

@@ -131,7 +131,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return a.peers.FindSilent(working, a.unanswered) })
 	tasks.Go(func() error { return a.hits.watchRuns(working) })
 	tasks.Go(func() error { return watchFreezer(working, a.freezer) })
-	tasks.Go(a.keeping.KeepWarm)
+	tasks.Go(a.keeping.KeepReady)
 	tasks.Go(func() error { return a.counts.Run(working) })
 	a.counts.Follow()
 	if config.Hold != nil {
@@ -197,7 +197,7 @@ func (a *agent) open() (err error) {
 	a.pauses = pause.NewOwner(a.ctx, freezing)
 	a.parked.Pauses = a.pauses
 	a.lending = &lend.Lender{Members: &a.members, Parked: &a.parked, Pauses: a.pauses}
-	a.keeping = lend.NewCopies(a.ctx, *a.lending, a.config.SnapshotMemory, a.orders, a.governor)
+	a.keeping = lend.NewCopies(a.ctx, *a.lending, a.config.SnapshotMemory, a.orders, a.governor, a.dip)
 	a.hits.copies = a.keeping
 	a.steps = step.NewRunner(a.ctx, step.Config{
 		Members: &a.members, Parked: &a.parked, Pauses: a.pauses, Uplink: &a.uplink, Page: a.page, Plans: maker.Get, Describe: a.describeStep,

@@ -223,3 +223,9 @@ func (v *visit) verdictContext() context.Context {
 	}
 	return v.Context()
 }
+
+// dip is a lend.Dip.
+func (h *host) dip(freeze, seen time.Duration) bool {
+	clock := h.clock.Load()
+	return clock != nil && clock.Dip(freeze, seen)
+}

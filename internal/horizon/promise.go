@@ -12,7 +12,7 @@ const promiseTolerances = 2
 
 // considerPromise comes before the page takes a grant. The page then refuses holds for as long as the promise stands.
 func (h *Host) considerPromise(g *Grant, now int64, held bool) {
-	h.promising = g.AsksPromises && !held && !h.isArmed() && h.stop.phase == running && now >= h.stop.thawedAt+wakeTime
+	h.promising = g.AsksPromises && !held && !h.isArmed() && h.stop.phase == running && now >= max(h.stop.thawedAt+wakeTime, h.dipEnd)
 	inherited := !h.Synced() && h.cfg.Busy && h.inherited.HoldUntil == 0 // the last agent may have made one
 	switch {
 	case !g.AsksPromises:

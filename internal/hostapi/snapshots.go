@@ -59,6 +59,10 @@ type Forkable struct {
 	HasLinks bool `json:"has_links,omitempty"`
 	// Problem says why a glance at it would not be whole.
 	Problem string `json:"problem,omitempty"`
+	// IsPreparing says that it has no problem, but cannot be forked until its heap is in huge pages.
+	IsPreparing bool `json:"is_preparing,omitempty"`
+	// IsFar is set by the coordinator, with a Problem, if a request could not wait for its host.
+	IsFar bool `json:"-"`
 }
 
 // A Shortfall is why a snapshot lacks something that another could have. A higher one has more need of a pause.

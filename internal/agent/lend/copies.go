@@ -13,7 +13,6 @@ import (
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/orders"
-	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
@@ -44,6 +43,8 @@ type Copies struct {
 	forks     forkRoom
 	fitness   fitnesses
 	slowForks slowForks
+	heaps     heaps
+	dip       Dip
 	storing   pace
 	ledSince  atomic.Int64 // as in the last welcome
 	isAsked   atomic.Bool  // that leader has asked for a copy, so the leases are not an earlier one's
@@ -65,16 +66,22 @@ type (
 	}
 )
 
+// A Dip slows the host's clock so that a freeze, which begins now, shows as at most seen. It reports whether it could.
+type Dip func(freeze, seen time.Duration) bool
+
 // NewCopies returns one that holds at most some bytes at a time.
-func NewCopies(ctx context.Context, from Lender, memory int, current *orders.Copy, budget *governor.Governor) *Copies {
+func NewCopies(ctx context.Context, from Lender, memory int, current *orders.Copy, budget *governor.Governor, dip Dip) *Copies {
 	return &Copies{
-		Lender: from, ctx: ctx, orders: current, governor: budget,
+		Lender: from, ctx: ctx, orders: current, governor: budget, dip: dip,
 		buffer: dump.NewBuffer(memory), bases: map[baseKey]*base{},
 	}
 }
 
 // Expect makes ready for the snapshots of a new breakpoint. Only a copy in a pause is worth waiting for the buffer.
 func (a *Copies) Expect() {
+	if a.hasBreakpoint(hostapi.Intent.Keeps) {
+		a.heaps.want()
+	}
 	if a.hasBreakpoint(pausesToCopy) {
 		a.warm(warmPatience)
 	}
@@ -106,24 +113,6 @@ func (a *Copies) warm(patience time.Duration) {
 	ctx, cancel := context.WithTimeout(a.ctx, patience)
 	defer cancel()
 	a.buffer.Warm(ctx, total)
-}
-
-// KeepWarm does ahead of time what would delay a snapshot, while some breakpoint takes them.
-func (a *Copies) KeepWarm() error {
-	for notify.Sleep(a.ctx, warmPeriod); a.ctx.Err() == nil; notify.Sleep(a.ctx, warmPeriod) {
-		if !a.hasBreakpoint(hostapi.Intent.Keeps) {
-			continue
-		}
-		for _, m := range a.Members.Living() {
-			if m.Local != nil {
-				a.fitness.of(m, time.Second)
-			}
-		}
-		if a.hasBreakpoint(pausesToCopy) {
-			a.warm(warmPeriod)
-		}
-	}
-	return nil
 }
 
 // threadOf returns the thread of a start's hit, or nil if it has no hit.

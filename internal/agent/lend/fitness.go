@@ -9,37 +9,29 @@ import (
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/freeze"
+	"lull.example/lull/internal/snapshot/dump"
 )
 
-// fitnessLife is how long a fitness counts. CheckGlance and KeepWarm renew them sooner, so that no request waits for that.
+// fitnessLife is how long a fitness counts. CheckGlance and KeepReady renew them sooner, so that no request waits for that.
 const fitnessLife = 4 * warmPeriod
 
 // A fitness has the facts about forking a member that are slow to find.
 type fitness struct {
 	cgroups             string
 	spare, machineSpare int64
-	growth              int64 // the memory that the member may yet need for itself
-	mayDie              bool  // as proc.MayDieForItsFork says
+	guard               dump.Guard
 	spareTasks          int64
 	isInit              bool // of a PID namespace, so its forks end with it
 	err                 error
 	found               time.Time
 }
 
-// A service's next request may need far more memory than its last, and take that before a fork can be ended.
-const (
-	leastGrowth = 128 << 20
-	// forksShare keeps forks to one such part of the spare memory, where running out could kill the service.
-	forksShare = 8
-)
+// leastSpare is the memory that a service keeps for itself while a fork ends.
+const leastSpare = 64 << 20
 
-// roomFor returns what the member's cgroups must have to spare for forks of some size in all.
-func (f fitness) roomFor(forks int64) int64 {
-	if isLimited := f.spare < f.machineSpare/8*7; f.mayDie && isLimited { // the two readings are of different moments
-		forks *= forksShare
-	}
-	return forks + f.growth
-}
+// needOf is the headroom that a fork of some size must have. A busy service writes about a tenth of its memory while its fork is read.
+// One that writes more than its headroom loses the fork.
+func needOf(size int64) int64 { return max(32<<20, size/3) }
 
 // fitnesses remembers them. Its zero value is ready.
 type fitnesses struct {
@@ -58,8 +50,13 @@ func (t *fitnesses) of(m *members.Member, age time.Duration) fitness {
 	cgroups, _ := proc.Read(m.PID, "cgroup") // one that has ended cannot be forked anyway
 	f = fitness{
 		cgroups: string(cgroups), spare: proc.RecentSpareMemoryOf(m.PID), machineSpare: proc.MachineSpareMemory(), spareTasks: proc.SpareTasksOf(m.PID),
-		growth: max(leastGrowth, 2*proc.FootprintOf(m.PID).Peak), mayDie: proc.MayDieForItsFork(m.PID),
+		guard:  dump.Guard{LeastSpare: leastSpare, IsFatal: proc.MayDieForItsFork(m.PID)},
 		isInit: proc.InnerID(m.PID) == 1, err: freeze.CheckFork(m.PID, m.PID), found: time.Now(),
+	}
+	if f.err == nil && f.guard.IsFatal && !freeze.MayGuardForks(m.PID) {
+		if f.guard.IsFatal = false; f.spare < f.machineSpare/8*7 { // the two readings are of different moments
+			f.err = errors.New("it could be killed for its fork's memory, and its seccomp filter keeps it from guarding that")
+		}
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -74,7 +71,15 @@ func (t *fitnesses) of(m *members.Member, age time.Duration) fitness {
 // forkRoom keeps the forks that are alive within their parents' limits. Its zero value is ready.
 type forkRoom struct {
 	mu    sync.Mutex
-	forks map[*fitness]int64 // with the most memory that each could come to take
+	forks map[*reservation]bool
+}
+
+// A reservation is the room for one fork.
+type reservation struct {
+	parent  int
+	cgroups string
+	size    int64
+	made    time.Time
 }
 
 // mostForks bounds those of one host, however much memory it has.
@@ -86,31 +91,50 @@ func (r *forkRoom) count() int {
 	return len(r.forks)
 }
 
+// oldestOf returns when the oldest of a process's forks was made, if it has any.
+func (r *forkRoom) oldestOf(pid int) (made time.Time, hasForks bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for other := range r.forks {
+		if other.parent == pid && (!hasForks || other.made.Before(made)) {
+			made, hasForks = other.made, true
+		}
+	}
+	return made, hasForks
+}
+
 // reserve makes room for a fork until free is called, or says why there is none.
-func (r *forkRoom) reserve(of fitness, size int64) (free func(), _ error) {
+// A page that a process writes is copied once for all its forks, so each process counts once.
+func (r *forkRoom) reserve(pid int, of fitness, footprint proc.Footprint) (free func(), _ error) {
 	const tasksOfFork, tasksForService = 2, 32
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	onMachine, inCgroups, tasks := size, size, int64(tasksOfFork)
-	for other, size := range r.forks {
-		if onMachine += size; other.cgroups == of.cgroups {
-			inCgroups, tasks = inCgroups+size, tasks+tasksOfFork
+	need := needOf(footprint.Written)
+	onMachine, inCgroups, tasks, isCounted := need, need, int64(tasksOfFork), map[int]bool{pid: true}
+	for other := range r.forks {
+		if need = needOf(other.size); isCounted[other.parent] {
+			need = 0
+		}
+		isCounted[other.parent] = true
+		if onMachine += need; other.cgroups == of.cgroups {
+			inCgroups, tasks = inCgroups+need, tasks+tasksOfFork
 		}
 	}
 	switch {
 	case len(r.forks) >= mostForks:
 		return nil, errors.New("its host is behind with earlier snapshots")
-	case of.spare < of.roomFor(inCgroups)+size/2 || of.machineSpare < 2*onMachine:
+	case of.guard.Headroom(of.spare, footprint) < inCgroups || of.machineSpare < 2*onMachine:
 		return nil, errors.New("it has too little memory to spare for a fork")
 	case of.spareTasks < tasks+tasksForService:
 		return nil, errors.New("it is too near its limit on processes for a fork")
 	case r.forks == nil:
-		r.forks = map[*fitness]int64{}
+		r.forks = map[*reservation]bool{}
 	}
-	r.forks[&of] = size
+	own := &reservation{pid, of.cgroups, footprint.Written, time.Now()}
+	r.forks[own] = true
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		delete(r.forks, &of)
+		delete(r.forks, own)
 	}, nil
 }

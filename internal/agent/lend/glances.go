@@ -1,7 +1,6 @@
 package lend
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,7 +13,6 @@ import (
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/goruntime"
-	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/freeze"
@@ -25,10 +23,6 @@ import (
 )
 
 const (
-	// largestFork is the most memory whose page tables the kernel copies within the 5 ms that a process may stand still.
-	largestFork = 96 << 20
-	// mostPageTables is that for the tables themselves, if their pages were only read.
-	mostPageTables = 3 << 19
 	// glanceAttempts allows for a process that is caught in an exec, or with no thread asleep. The last attempt makes no fork.
 	glanceAttempts = 3
 	// coreWait outlasts a thread's wait for its turn on full cores.
@@ -44,8 +38,7 @@ type glimpse struct {
 	source      dump.Source
 	rest        target.Standstill
 	moment      hostapi.Moment
-	size        int64  // of its fork
-	free        func() // gives back the room for that
+	free        func() // gives back the room for its fork
 	whyUnforked error
 	lacksPages  bool // that it needs, and another attempt may get
 	err         error
@@ -163,79 +156,18 @@ func (a *Copies) FollowLeader(ledSince int64) {
 	}
 }
 
-// checkFork says why a member is not to be forked now. Otherwise it makes room for the fork, until free is called.
-func (a *Copies) checkFork(m *members.Member) (size int64, free func(), _ error) {
-	size = int64(proc.Written(m.PID))
-	if size > largestFork {
-		return 0, nil, fmt.Errorf("its %d MiB are too many to fork unnoticed", size>>20)
-	}
-	if tables := proc.FootprintOf(m.PID).PageTables; tables > mostPageTables {
-		return 0, nil, fmt.Errorf("its %d KiB of page tables are too many to fork unnoticed", tables>>10)
-	}
-	if err := a.slowForks.check(m.Incarnation, time.Now()); err != nil {
-		return 0, nil, err
-	}
-	known := a.fitness.of(m, fitnessLife)
-	if known.spare < 8*largestFork { // it may have grown since
-		known = a.fitness.of(m, 0)
-	}
-	if known.err != nil {
-		return 0, nil, fmt.Errorf("it cannot be forked: %w", known.err)
-	}
-	free, err := a.forks.reserve(known, size)
-	return size, free, err
-}
-
-// whyUnforked is checkFork, but keeps no room.
-func (a *Copies) whyUnforked(m *members.Member) error {
-	_, free, err := a.checkFork(m)
-	if err == nil {
-		free()
-	}
-	return err
-}
-
-// CheckGlance answers the call of that name. It also does the work that would make a member's first glance slow.
-func (a *Copies) CheckGlance(_ context.Context, isWanted bool) (list []hostapi.Forkable, _ error) {
-	if !isWanted {
-		return nil, nil
-	}
-	for _, m := range a.Members.Living() {
-		if m.Local == nil {
-			continue
-		}
-		_, err := m.Local.CallRecords(m.Local)
-		member := hostapi.Forkable{Group: m.Group, HasLinks: err == nil}
-		err = a.checkGlance(m)
-		switch {
-		case m.Local.Exited():
-			continue
-		case err != nil:
-			member.Problem = fmt.Sprintf("%s: %v", m.Name, err)
-		}
-		list = append(list, member)
-	}
-	return list, nil
-}
-
-func (a *Copies) checkGlance(m *members.Member) error {
-	planned, err := dump.PlanGlance(sourceOf(m))
-	if err != nil {
-		return nil //nolint:nilerr // it is ending
-	}
-	a.fitness.of(m, time.Second)
-	_, err = planned.OpenFiles()
-	return cmp.Or(a.whyUnforked(m), err, planned.CheckShared())
-}
-
 // Glance answers the call of that name.
-func (a *Copies) Glance(_ context.Context, request hostapi.DumpRequest) (hostapi.Glanced, error) {
+func (a *Copies) Glance(ctx context.Context, request hostapi.DumpRequest) (hostapi.Glanced, error) {
 	return members.Read(a.Members, request.Incarnation, func(m *members.Member) (reply hostapi.Glanced, _ error) {
 		hit, err := a.threadOf(m, request.Start)
 		if err != nil {
 			return reply, err
 		}
-		seen, err := a.sight(m, request, hit, request.Hit != 0 || !request.Link.IsZero() || len(request.Goroutines) > 0)
+		isAwaited := request.Hit != 0 || !request.Link.IsZero() || len(request.Goroutines) > 0
+		if a.heaps.want(); !isAwaited {
+			a.awaitCollapse(ctx, m)
+		}
+		seen, err := a.sight(m, request, hit, isAwaited)
 		if err != nil {
 			return reply, err
 		}
@@ -313,13 +245,13 @@ func (g *glimpse) runsUnseen(goroutine uint64) bool {
 
 // glanceAt returns a glimpse that must be released.
 func (a *Copies) glanceAt(m *members.Member, request hostapi.DumpRequest, sparesRunning bool) *glimpse {
-	whyUnforked := a.whyUnforked(m)
 	mayEnd := request.Hit != 0 && a.fitness.of(m, fitnessLife).isInit // as after log.Fatal
 	manner := freeze.GlanceRequest{SparesRunning: sparesRunning}
 	if request.G != 0 { // it has no breakpoint, so no request waits for it
 		manner.LateWait = coreWait
 	}
-	for attempt := 1; ; attempt++ {
+	var whyUnforked error
+	for attempt := 1; ; {
 		needsRoots := whyUnforked != nil || mayEnd
 		g := a.glances.take(m, sparesRunning && !needsRoots, func(g *glimpse) {
 			g.source, g.whyUnforked, g.free = sourceOf(m), whyUnforked, func() {}
@@ -328,16 +260,22 @@ func (a *Copies) glanceAt(m *members.Member, request hostapi.DumpRequest, spares
 			}
 			g.err = a.look(g, manner)
 		})
-		if g.err == nil && !g.lacksPages || attempt == glanceAttempts {
+		isRefused := whyUnforked == nil && g.whyUnforked != nil
+		if !isRefused && (g.err == nil && !g.lacksPages || attempt == glanceAttempts) {
 			return g
 		}
 		a.glances.release(g)
-		if attempt == glanceAttempts-1 && whyUnforked == nil && g.err != nil {
+		if isRefused {
+			whyUnforked = g.whyUnforked
+			continue
+		}
+		if attempt++; attempt == glanceAttempts && whyUnforked == nil && g.err != nil {
 			whyUnforked = fmt.Errorf("it could not be forked: %w", g.err)
 		}
 	}
 }
 
+// look fills a glimpse. If that was to have a fork and may not, it only sets whyUnforked.
 func (a *Copies) look(g *glimpse, request freeze.GlanceRequest) error {
 	local := g.member.Local
 	planned, err := dump.PlanGlance(g.source)
@@ -345,25 +283,35 @@ func (a *Copies) look(g *glimpse, request freeze.GlanceRequest) error {
 		return err
 	}
 	request.Pages, request.LeastPages, request.Fork = planned.Asked, planned.Nearest, g.whyUnforked == nil
-	if request.Fork {
-		request.Unmapped, err = planned.OpenFiles()
-	}
-	if request.Fork && err == nil {
-		g.size, g.free, err = a.checkFork(g.member)
-	}
-	if err != nil {
-		return err
-	}
 	g.rest = target.Standstill{Parked: local.Parked(), Detours: local.Detours(), Identity: local.IdentityNow()}
+	var plan forkPlan
+	if request.Fork {
+		if request.Unmapped, g.whyUnforked = planned.OpenFiles(); g.whyUnforked != nil {
+			return nil
+		}
+		_, isFrozen := local.Moment()
+		if plan, g.whyUnforked = a.planFork(g.member, isFrozen); g.whyUnforked != nil {
+			return nil
+		}
+		if g.whyUnforked = a.beginFork(g.member, plan); g.whyUnforked != nil {
+			plan.free()
+			return nil
+		}
+		request.ForkLife, request.ForkTime = plan.life, plan.time
+		g.free = func() {
+			plan.free()
+			a.heaps.changed.Broadcast()
+		}
+	}
 	seen, threads, err := local.Glance(request)
 	if err != nil {
 		g.free()
 		return err
 	}
-	if seen.Forking > a.parkLimit() {
+	if seen.Forking > a.parkLimit() && plan.time > 0 {
 		a.slowForks.note(g.member.Incarnation, seen.Forking, time.Now())
 	}
-	planned.Keep(seen.Pages, seen.Fork, leastGrowth/2)
+	planned.Keep(seen.Pages, seen.Fork, plan.guard, plan.life)
 	g.Glance, g.rest.Frozen, g.lacksPages = planned, threads, planned.NeedsPages() && len(seen.Pages) == 0
 	g.rest.Parked = slices.DeleteFunc(g.rest.Parked, func(t target.Thread) bool { return !local.Traps.IsParked(t.Hit) })
 	g.moment = hostapi.Moment{Incarnation: g.member.Incarnation, Number: uint64(time.Now().UnixNano())}

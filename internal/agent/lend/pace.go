@@ -15,9 +15,9 @@ const copyingCost, sendingCost = 1 * time.Nanosecond, 2 * time.Nanosecond
 // The kernel's priorities cannot make snapshots yield to services: an agent has its own session or cgroup,
 // and so as good a claim to the cores as all its services together. So it takes only from what is idle.
 
-// storingShare is how much of one core an agent may spend on storing.
+// storingShare is how many cores an agent may spend on storing.
 func (a *Copies) storingShare() float64 {
-	const least, most = 0.1, 0.5
+	const least, most = 0.1, 2
 	load := a.governor.Load()
 	reserve := min(1, load.Cores/10) // some cores look idle even while services queue for others
 	return min(max(least, (a.governor.IdleNow()-reserve)/float64(max(load.Agents, 1))), most)

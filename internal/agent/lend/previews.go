@@ -79,6 +79,9 @@ func (a *Copies) dumpGlanced(ctx context.Context, request hostapi.DumpRequest) (
 		source.Roots = func() []image.Range { return rootsIn(g, request) }
 		c, err := a.buffer.CopyGlance(g.Glance, g.whyUnforked, source, optionsOf(request))
 		a.chargeCopy(c)
+		if c != nil && errors.Is(g.whyUnforked, errPastPace) {
+			c.NeedsPause = false
+		}
 		return c, err
 	})
 	if err == nil {

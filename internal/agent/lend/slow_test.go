@@ -20,14 +20,21 @@ func ownMember() *members.Member {
 
 func TestAProcessWithLargePageTablesIsNotForked(t *testing.T) {
 	const perTable = 2 << 20
-	table := must.Get(unix.Mmap(-1, 0, 1000*perTable, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS))
+	table := must.Get(unix.Mmap(-1, 0, 5000*perTable, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS))
 	defer func() { must.Succeed(t, unix.Munmap(table)) }()
 	for i := 0; i < len(table); i += perTable {
 		if table[i] != 0 {
 			t.Fatal("a new page is not zero")
 		}
 	}
-	if err := new(Copies).whyUnforked(ownMember()); err == nil || !strings.Contains(err.Error(), "page tables") {
+	var a Copies
+	m := ownMember()
+	a.fitness.byMember = map[*members.Member]fitness{m: {spare: 1 << 40, machineSpare: 1 << 40, spareTasks: 100, found: time.Now().Add(time.Hour)}}
+	if a.whyUnforked(m) == nil {
+		t.Error("it is forked before any collapse")
+	}
+	a.heaps.update(m, func(h *heapState) { h.hasFailed = true })
+	if err := a.whyUnforked(m); err == nil || !strings.Contains(err.Error(), "page tables") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -44,19 +51,5 @@ func TestAProcessRestsAfterASlowFork(t *testing.T) {
 	a.slowForks.note(m.Incarnation, time.Second, now)
 	if a.slowForks.check(m.Incarnation, now.Add(3*shortestRest)) == nil {
 		t.Error("its second rest is no longer")
-	}
-}
-
-func TestAForkLeavesItsParentRoomToGrow(t *testing.T) {
-	const size = 24 << 20
-	growth := new(fitnesses).of(new(members.Member), 0).growth // of one that has never had any memory
-	for _, test := range []struct {
-		spare            int64
-		mayDie, isForked bool
-	}{{56 << 20, false, false}, {200 << 20, false, true}, {200 << 20, true, false}, {500 << 20, true, true}} {
-		_, err := new(forkRoom).reserve(fitness{spare: test.spare, machineSpare: 1 << 40, spareTasks: 100, growth: growth, mayDie: test.mayDie}, size)
-		if (err == nil) != test.isForked {
-			t.Errorf("%+v gives %v", test, err)
-		}
 	}
 }

@@ -96,6 +96,7 @@ func (t *forkChecks) ask(host *hosts.Link, nearTrip time.Duration, check *forkCh
 	}
 	if time.Since(quickAt) >= nearMemory {
 		for i := range members {
+			members[i].IsFar = true
 			members[i].Problem = cmp.Or(members[i].Problem, fmt.Sprintf("host %s is %d ms away", host.Name, quickest.Milliseconds()))
 		}
 	}

@@ -5,8 +5,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/hostapi"
 )
@@ -17,8 +19,10 @@ import (
 const (
 	// mostRetakes is how many partial snapshots do not use up a breakpoint. It bounds them while some fault lasts.
 	mostRetakes = 2
-	// smallFleet is the most hosts on which a pause is cheap enough to spend on the mere chance of a large caller.
+	// smallFleet is the most hosts on which a pause is cheap enough to spend on the mere chance of a far caller.
 	smallFleet = 8
+	// preparePatience is how long a breakpoint waits for large heaps to be made ready for their first forks.
+	preparePatience = 10 * time.Second
 )
 
 // snapshotHistory has what earlier snapshots have shown. Its zero value is ready.
@@ -81,36 +85,67 @@ func (c *Service) chooseWay(ctx context.Context, intent *hostapi.Intent) (whyPau
 	return whyPause
 }
 
-// whyPause says why an intent's snapshots might not be whole while the fleet runs, or is empty.
-// Until a group has had a snapshot, any service from `lull build` could be one of its callers. A large fleet finds out by trying.
-func (c *Service) whyPause(ctx context.Context, intent hostapi.Intent) string {
-	members := c.Hosts.Residents(func(p api.Process) bool { return intent.Covers(p.Group) })
-	if !slices.ContainsFunc(members, isGo) {
+// whyPause says why an intent's snapshots might not be whole while the fleet runs, or is empty. It first waits for their heaps to be ready.
+// Until a group has had a snapshot, its callers are not known. One that cannot be forked is found by trying, and still gives its frames.
+// A far one would give nothing, so on a small fleet any far service from `lull build` counts.
+func (c *Service) whyPause(ctx context.Context, intent hostapi.Intent) (why string) {
+	const period = 100 * time.Millisecond
+	groups := c.groupsWith(ctx, intent)
+	if len(groups) == 0 {
 		return "no member runs yet, so there is no telling how large they are"
 	}
-	route := c.history.routeOf(intent.Group)
+	var route []string
+	for _, group := range groups {
+		route = append(route, c.history.routeOf(group)...)
+	}
 	suspectsAll := route == nil && len(c.Hosts.Connected()) <= smallFleet
-	mayBeOnRoute := func(group string) bool { return intent.Covers(group) || suspectsAll || slices.Contains(route, group) }
+	isOnRoute := func(group string) bool { return slices.Contains(groups, group) || slices.Contains(route, group) }
 	links := map[*hosts.Link]bool{}
-	for _, member := range c.Hosts.Residents(func(p api.Process) bool { return !p.NotGo && mayBeOnRoute(p.Group) }) {
+	for _, member := range c.Hosts.Residents(func(p api.Process) bool { return !p.NotGo && (suspectsAll || isOnRoute(p.Group)) }) {
 		if !member.Link.IsSilent() {
 			links[member.Link] = true
 		}
 	}
-	why := ""
-	for _, member := range c.forkChecks.of(ctx, slices.Collect(maps.Keys(links)), intent.ParkLimit(), route == nil) {
-		switch {
-		case member.Problem == "":
-		case intent.Covers(member.Group):
-			return member.Problem
-		case member.HasLinks && mayBeOnRoute(member.Group):
-			why = "its requests may pass through " + member.Group + ", and " + member.Problem
+	patient, cancel := context.WithTimeout(ctx, preparePatience)
+	defer cancel()
+	for mustBeFresh := route == nil; ; mustBeFresh = true {
+		isPreparing := false
+		for _, member := range c.forkChecks.of(ctx, slices.Collect(maps.Keys(links)), intent.ParkLimit(), mustBeFresh) {
+			isOwn := slices.Contains(groups, member.Group)
+			switch {
+			case !isOwn && (!member.HasLinks || !suspectsAll && !isOnRoute(member.Group)):
+			case member.Problem == "":
+				isPreparing = isPreparing || member.IsPreparing
+			case isOwn:
+				return member.Problem
+			case member.IsFar || isOnRoute(member.Group):
+				why = "its requests may pass through " + member.Group + ", and " + member.Problem
+			}
 		}
+		if !isPreparing || why != "" || patient.Err() != nil {
+			return why
+		}
+		notify.Sleep(patient, period)
 	}
-	return why
 }
 
-// ReviewSnapshot learns from a breakpoint's snapshot, which has processes of some groups. It reports whether the next pass
+// groupsWith returns the groups in which an intent has a running Go member. For all groups, it leaves out the builds that lack its location.
+func (c *Service) groupsWith(ctx context.Context, intent hostapi.Intent) (groups []string) {
+	lacks := map[string]bool{}
+	if intent.Group == api.AnyGroup {
+		for _, t := range c.tryBuilds(ctx, intent) {
+			lacks[t.process.Build] = t.err == nil && t.Problem != ""
+		}
+	}
+	for _, member := range c.Hosts.Residents(func(p api.Process) bool { return intent.Covers(p.Group) && !lacks[p.Build] }) {
+		if isGo(member) && !slices.Contains(groups, member.Group) {
+			groups = append(groups, member.Group)
+		}
+	}
+	return groups
+}
+
+// ReviewSnapshot learns from a breakpoint's snapshot, which has processes of some groups, with the hit's first. It reports whether the next pass
 // should take the place of one that is not whole. If that pass needs a pause, it can have one by the time this returns.
 func (c *Service) ReviewSnapshot(ctx context.Context, id int, groups []string, shortfall hostapi.Shortfall) (isRetaken bool) {
 	standing := c.Orders.Get().Intents.ByID
@@ -119,7 +154,7 @@ func (c *Service) ReviewSnapshot(ctx context.Context, id int, groups []string, s
 		return false
 	}
 	if shortfall == hostapi.Whole || shortfall == hostapi.Unforked { // so all its callers were found
-		c.history.noteRoute(intent.Group, groups)
+		c.history.noteRoute(groups[0], groups)
 	}
 	if shortfall == hostapi.Whole {
 		return false

@@ -56,7 +56,7 @@ func (t *taking) lacksOf(moments []snapshot.Moment) (lacks []lack) {
 // review gives a snapshot's hit its note, and tells its breakpoint how it has turned out: once it can be read, and again when it is stored.
 // If the next pass is to take its place, the hit says so.
 func (t *taking) review(hit *api.Hit, moments []snapshot.Moment, ofSteps lack) {
-	var groups []string
+	groups := []string{moments[0].Member(moments[0].Incarnation).Process.Group}
 	for _, member := range moments[0].Members {
 		groups = append(groups, member.Process.Group)
 	}

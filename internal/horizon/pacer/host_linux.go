@@ -209,6 +209,12 @@ func (h *Host) Keep() (kept bool) {
 	return kept
 }
 
+// Dip slows the clock so that a freeze of one process, which begins now, shows as at most seen. It reports whether it could.
+func (h *Host) Dip(freeze, seen time.Duration) (isHidden bool) {
+	h.do(func() { isHidden = h.core.Dip(int64(freeze), int64(seen)) })
+	return isHidden
+}
+
 // Release ends a kept hold, or a stub's that is not to become a stop, unless there has been
 // another since the mark. It does not end a stop.
 func (h *Host) Release(mark clock.Mark) { h.do(func() { h.core.Release(uint32(mark)) }) }

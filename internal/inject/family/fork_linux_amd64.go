@@ -1,10 +1,12 @@
 package family
 
 import (
+	"cmp"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/sandbox"
 )
 
@@ -14,7 +16,7 @@ import (
 const (
 	// ForkName is what the fork is called once it can be read.
 	ForkName = "lull-snapshot"
-	// ForkLife is how long it lasts after its start, or after the last ForkRenewal.
+	// ForkLife is the longest that it lasts after its start, or after the last ForkRenewal.
 	// An exec waits longer for an absent agent, since it ends the thread that collects the fork.
 	ForkLife    = patientNaps*napNanoseconds - time.Second
 	ForkRenewal = unix.SIGUSR1
@@ -53,10 +55,10 @@ const MaxUnmapped = 8
 type Unmapped [MaxUnmapped][2]uint64
 
 // NewForkFrame returns the frame for a thread that is to go on with some registers and a signal mask. RCX and R11 are lost, as in any system call.
-func NewForkFrame(regs *unix.PtraceRegs, mask uint64) ForkFrame {
+func NewForkFrame(regs *unix.PtraceRegs, mask uint64, life time.Duration) ForkFrame {
 	input := ForkInput{
 		Mask: mask, Flags: regs.Eflags, AX: regs.Rax, DI: regs.Rdi, SI: regs.Rsi, DX: regs.Rdx, R10: regs.R10, IP: regs.Rip, SP: regs.Rsp,
-		AllSignals: ^uint64(0), Renewal: 1 << (ForkRenewal - 1), Wait: unix.NsecToTimespec(int64(forkerWait)), Life: unix.NsecToTimespec(int64(ForkLife)),
+		AllSignals: ^uint64(0), Renewal: 1 << (ForkRenewal - 1), Wait: unix.NsecToTimespec(int64(forkerWait)), Life: unix.NsecToTimespec(int64(cmp.Or(life, ForkLife))),
 	}
 	copy(input.Name[:], ForkName)
 	return ForkFrame{ForkInput: input}
@@ -70,3 +72,25 @@ func HasForker(pid int) bool { return hasRoutine(pid, linked.fork, linked.finish
 
 // InForker reports whether an instruction is the Forker's.
 func InForker(pc uint64) bool { return Forker <= pc && pc < Finisher }
+
+// InGuard reports whether an instruction belongs to a thread that collects a fork.
+func InGuard(pc uint64) bool {
+	return hookAddress+offsetOf(linked.guard) <= pc && pc < hookAddress+offsetOf(linked.end)
+}
+
+// A forkGuard ends a process's forks before they can use up its memory, whatever becomes of the agent.
+// The thread that collects each fork enforces it.
+type forkGuard struct {
+	// Limit is the most proc.Footprint.Usage, in KiB, at which the process may have forks. Zero is no limit.
+	Limit uint64
+	// Period is the milliseconds between two looks at the usage.
+	Period uint64
+}
+
+// GuardCalls are the system calls that a guard makes, besides those of any fork.
+var GuardCalls = []uintptr{unix.SYS_GETRUSAGE, unix.SYS_POLL}
+
+// GuardForks has a process end its forks once its proc.Footprint.Usage passes some bytes. A fork that was made with no limit never has one.
+func GuardForks(pid int, limit int64, period time.Duration) error {
+	return proc.Poke(pid, guardAddress, forkGuard{Limit: uint64(limit >> 10), Period: uint64(max(1, period.Milliseconds()))})
+}

@@ -9,6 +9,7 @@
 
 #define SYS_close          3
 #define SYS_fstat          5
+#define SYS_poll           7
 #define SYS_mmap           9
 #define SYS_munmap         11
 #define SYS_rt_sigprocmask 14
@@ -24,6 +25,7 @@
 #define SYS_wait4          61
 #define SYS_kill           62
 #define SYS_fcntl          72
+#define SYS_getrusage      98
 #define SYS_sched_setscheduler 144
 #define SYS_prctl          157
 #define SYS_rt_sigtimedwait 128
@@ -50,6 +52,7 @@
 #define PR_SET_NAME    15
 #define SIGKILL        9
 #define WALL           0x40000000
+#define WNOHANG        1
 
 #define CLOSE_RANGE_UNSHARE 2
 #define FIXED_SHARED_ZEROS  0x31 // MAP_FIXED|MAP_SHARED|MAP_ANONYMOUS
@@ -373,8 +376,7 @@ done:
 	JMP   CX
 
 collect:
-	COLLECT
-	JMP exit
+	JMP guard<>(SB)
 
 child:
 	XORL  DI, DI
@@ -1079,6 +1081,57 @@ done:
 	POPQ DI; POPQ SI; POPQ DX; POPQ BX; POPQ AX
 	RET
 
+#define RUSAGE_MAXRSS 32
+#define RUSAGE_MINFLT 64
+
+// guard is the life of the thread that collects the fork in DX. It kills the fork once the process's Usage passes the forkGuard's limit.
+// It has no stack.
+//	BX  the fork    R12 the forkGuard
+TEXT guard<>(SB), BARE, $0
+	MOVQ DX, BX
+	MOVL $const_guardAddress, R12
+
+look:
+	CMPQ  forkGuard_Limit(R12), $0
+	JEQ   collect
+	MOVQ  BX, DI
+	XORL  SI, SI
+	MOVL  $(WALL|WNOHANG), DX
+	XORL  R10, R10
+	MOVL  $SYS_wait4, AX
+	SYSCALL
+	TESTQ AX, AX
+	JNE   exit
+	XORL  DI, DI // RUSAGE_SELF
+	LEAQ  forkGuard__size(R12), SI
+	MOVL  $SYS_getrusage, AX
+	SYSCALL
+	MOVQ  RUSAGE_MINFLT(SI), AX
+	SHLQ  $2, AX
+	ADDQ  RUSAGE_MAXRSS(SI), AX
+	CMPQ  AX, forkGuard_Limit(R12)
+	JHI   kill
+	XORL  SI, SI
+	MOVQ  forkGuard_Period(R12), DX
+	MOVL  $SYS_poll, AX
+	SYSCALL
+	JMP   look
+
+kill:
+	MOVQ BX, DI
+	MOVL $SIGKILL, SI
+	MOVL $SYS_kill, AX
+	SYSCALL
+
+collect:
+	MOVQ BX, DX
+	COLLECT
+
+exit:
+	XORL DI, DI
+	MOVL $SYS_exit, AX
+	SYSCALL
+
 TEXT end<>(SB), BARE, $0
 	INT $3
 
@@ -1095,4 +1148,5 @@ DATA ·linked+routines_vfork(SB)/8, $vfork<>(SB)
 DATA ·linked+routines_epollWait(SB)/8, $epollWait<>(SB)
 DATA ·linked+routines_timedWait(SB)/8, $timedWait<>(SB)
 DATA ·linked+routines_finishLong(SB)/8, $finishLong<>(SB)
+DATA ·linked+routines_guard(SB)/8, $guard<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

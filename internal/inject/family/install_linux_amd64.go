@@ -27,8 +27,8 @@ func (g *Gate) Enrol(t *tracee.Tracee, f Family) error {
 	if err != nil {
 		return err
 	}
-	if len(record) >= familyBytes {
-		return fmt.Errorf("the group and name take more than %d bytes; shorten them", familyBytes)
+	if len(record) >= familyBytes-guardBytes {
+		return fmt.Errorf("the group and name take more than %d bytes; shorten them", familyBytes-guardBytes)
 	}
 	const flags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_FIXED_NOREPLACE
 	if _, err := t.Syscalls(

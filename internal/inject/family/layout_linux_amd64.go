@@ -8,7 +8,7 @@ import (
 
 // Every member has three pages, below the lowest address at which linkers put
 // programs: the shared gate, the hook's code, and a private page that has the
-// Family as JSON and ends in a sandbox.State, the first room and the ExecHook.
+// Family as JSON and ends in a forkGuard, a sandbox.State, the first room and the ExecHook.
 const (
 	pageSize       = 4096
 	gateAddress    = 0x100000
@@ -16,6 +16,8 @@ const (
 	familyAddress  = hookAddress + pageSize
 	familyBytes    = pageSize - 128
 	sandboxAddress = familyAddress + familyBytes
+	guardBytes     = 192 // with room for a struct rusage
+	guardAddress   = sandboxAddress - guardBytes
 	roomsAddress   = ExecHook - 8
 
 	// ExecHook is the last word of the private page. Unless it is 0, a C library's execs go to the
@@ -56,7 +58,7 @@ type shared struct {
 // routines holds the addresses of the routines in hook_linux_amd64.s.
 type routines struct {
 	knock, consent, installs, vet, fork, finish, execute, forking, vfork *byte
-	epollWait, timedWait, finishLong, end                                *byte
+	epollWait, timedWait, finishLong, guard, end                         *byte
 }
 
 // linked is set by the assembly.

@@ -28,6 +28,11 @@ func CheckFork(pid, tid int) error {
 	return nil
 }
 
+// MayGuardForks reports whether a process can end its own forks, as family.GuardForks asks.
+func MayGuardForks(pid int) bool {
+	return isAllowed(pid, pid, family.GuardCalls...)
+}
+
 // A forker is a sleeping thread that has been sent to family.Forker. It finds its own way back if its tracer dies.
 // Its methods that only ask may be called on nil.
 type forker struct {
@@ -44,7 +49,7 @@ func (f *forker) hasForked() bool { return f != nil && f.frame.Child != 0 }
 func (f *forker) isBack() bool { return f != nil && f.isReturned }
 
 // borrowThread returns nil if no stopped thread was asleep.
-func (p *process) borrowThread(unmapped family.Unmapped) (*forker, error) {
+func (p *process) borrowThread(request GlanceRequest) (*forker, error) {
 	for _, th := range p.threads {
 		f := &forker{pid: p.pid, tid: th.tid}
 		if !th.stopped || unix.PtraceGetRegs(th.tid, &f.regs) != nil {
@@ -52,8 +57,8 @@ func (p *process) borrowThread(unmapped family.Unmapped) (*forker, error) {
 		}
 		_, signal := peek(th.tid, unix.WNOTHREAD)
 		next, isAsleep := afterRestart(f.regs)
-		if isAsleep && signal == 0 {
-			return f, f.start(&next, unmapped)
+		if isAsleep && signal == 0 && !family.InGuard(f.regs.Rip) { // a guard has no stack
+			return f, f.start(&next, request)
 		}
 	}
 	return nil, nil //nolint:nilnil // a late thread may yet do
@@ -75,15 +80,15 @@ func afterRestart(regs unix.PtraceRegs) (_ unix.PtraceRegs, isAsleep bool) {
 	return regs, true
 }
 
-func (f *forker) start(next *unix.PtraceRegs, unmapped family.Unmapped) error {
+func (f *forker) start(next *unix.PtraceRegs, request GlanceRequest) error {
 	const redZone = 128
 	var mask uint64
 	err := errors.Join(CheckFork(f.pid, f.tid), signalMask(unix.PTRACE_GETSIGMASK, f.tid, &mask))
 	if err != nil {
 		return err
 	}
-	f.frame = family.NewForkFrame(next, mask)
-	f.frame.Unmapped = unmapped
+	f.frame = family.NewForkFrame(next, mask, request.ForkLife)
+	f.frame.Unmapped = request.Unmapped
 	if mayHurry(f.pid, f.tid) {
 		f.frame.Urgent = 1
 	}

@@ -45,6 +45,10 @@ type GlanceRequest struct {
 	// Fork asks for a fork too, as package family describes it.
 	Fork     bool
 	Unmapped family.Unmapped
+	// ForkLife is how long the fork lasts with no renewal. Zero is family.ForkLife.
+	ForkLife time.Duration
+	// ForkTime is how long the kernel is expected to take over the fork.
+	ForkTime time.Duration
 	// SparesRunning leaves running threads alone too, so their registers are not known. Only a sleeping thread then depends on the tracer.
 	SparesRunning bool
 	// LateWait is how much longer it waits for the registers of a thread that has no core. The others run meanwhile.
@@ -230,7 +234,7 @@ func (g *glance) timeFork(beforeLook time.Time) {
 // isOverdue allows more for a fork that is under way, since a thread that was let go would wait for that at its first write.
 func (g *glance) isOverdue() bool {
 	if g.forker != nil && g.forker.frame.Begun != 0 {
-		return time.Since(g.began) >= lateLimit
+		return time.Since(g.began) >= max(lateLimit, 2*g.request.ForkTime)
 	}
 	return time.Since(g.began) >= stillLimit
 }
@@ -272,7 +276,7 @@ func (g *glance) read(p *process) {
 
 func (g *glance) advanceFork(p *process) (err error) {
 	if g.forker == nil {
-		g.forker, err = p.borrowThread(g.request.Unmapped)
+		g.forker, err = p.borrowThread(g.request)
 	}
 	if g.forker == nil && len(g.spared) > 0 && !slices.ContainsFunc(p.threads, func(th thread) bool { return !th.stopped }) {
 		g.spared = g.spared[:len(g.spared)-1] // none was asleep after all

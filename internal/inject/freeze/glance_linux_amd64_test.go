@@ -1,6 +1,7 @@
 package freeze
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"os"
@@ -36,6 +37,9 @@ func playWave(counter *atomic.Int64) {
 		for ; ; time.Sleep(time.Millisecond) {
 			runtime.GC() // which needs every thread, and their signals
 			counter.Add(1)
+			if words[1].Swap(0) != 0 { // a test asks it to grow
+				runtime.KeepAlive(bytes.Repeat([]byte{1}, 32<<20))
+			}
 		}
 	}()
 	for n := uint64(2); ; n++ {
@@ -197,4 +201,37 @@ func BenchmarkGlance(b *testing.B) {
 			b.ReportMetric(float64(torn)/float64(len(stood)), "without-registers")
 		})
 	}
+}
+
+// No agent takes part: the fork is never renewed, and would last for a minute.
+func TestAProcessEndsItsForksOnceItHasTakenTheirHeadroom(t *testing.T) {
+	t.Parallel()
+	s, pages := startWave(t, 0)
+	f := freezer(t)
+	fork := func(headroom int64) proc.ID {
+		must.Succeed(t, family.GuardForks(s.pid, proc.FootprintOf(s.pid).Usage+headroom, time.Millisecond))
+		return must.Get(f.Glance(GlanceRequest{PID: s.pid, Fork: true, ForkLife: time.Minute})).Fork
+	}
+	roomy := fork(1 << 40)
+	for range 20 { // a pause interrupts the guard's sleep, and a glance must not borrow its thread
+		freeze(t, f, s.pid)
+		f.ThawAll()
+		s.awaitProgress(t)
+		endFork(t, fork(1<<40))
+	}
+	if !roomy.Alive() {
+		t.Fatal("a fork with ample headroom has ended")
+	}
+	const headroom = 16 << 20
+	limit := proc.FootprintOf(s.pid).Usage + headroom
+	must.Succeed(t, family.GuardForks(s.pid, limit, time.Millisecond))
+	must.Succeed(t, proc.Poke(s.pid, pages[0]+8, uint64(1)))
+	must.Happen(t, "the fork is collected", func() bool {
+		stat, err := proc.ReadStat(roomy.Pid)
+		return err != nil || stat.ID != roomy
+	})
+	if usage := proc.FootprintOf(s.pid).Usage; usage < limit-headroom/2 {
+		t.Errorf("the fork ended %d bytes below its limit", limit-usage)
+	}
+	s.awaitProgress(t)
 }

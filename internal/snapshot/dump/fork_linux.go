@@ -26,9 +26,8 @@ type fork struct {
 	memory func() (*os.File, error)
 }
 
-// keepFork renews a fork until its end is called. Each page that the parent writes meanwhile is charged twice
-// to the parent's cgroup, so the fork also ends once that has less than some bytes to spare.
-func keepFork(id proc.ID, parent int, leastSpare int64) *fork {
+// keepFork renews a fork until its end is called, or its guard finds too little memory.
+func keepFork(id, parent proc.ID, guard Guard, life time.Duration) *fork {
 	ctx, end := context.WithCancel(context.Background())
 	f := &fork{id: id, life: ctx, end: end}
 	f.memory = sync.OnceValues(func() (*os.File, error) { return f.open(ctx) })
@@ -38,7 +37,13 @@ func keepFork(id proc.ID, parent int, leastSpare int64) *fork {
 			return
 		}
 		defer unix.Close(pidfd)
-		watch := memoryWatch{leastSpare: leastSpare, isFatal: proc.MayDieForItsFork(parent), spare: func() int64 { return proc.RecentSpareMemoryOf(id.Pid) }}
+		watch := memoryWatch{leastSpare: guard.LeastSpare, isFatal: guard.IsFatal, life: life, spare: func() int64 {
+			if !guard.IsFatal || !parent.Alive() || !family.HasForker(parent.Pid) { // it may have run another program
+				return proc.RecentSpareMemoryOf(id.Pid)
+			}
+			spare, _ := guard.Renew(parent.Pid) // or else its last limit stands
+			return spare
+		}}
 		isShort := watch.awaitShortage(ctx, func() {
 			_ = unix.PidfdSendSignal(pidfd, family.ForkRenewal, nil, 0) // these fail only if it has ended
 		})

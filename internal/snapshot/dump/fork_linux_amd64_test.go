@@ -73,7 +73,7 @@ func checkLazyPages(t *testing.T, seed uint64) {
 	defer unix.Syscall(unix.SYS_MUNMAP, uintptr(lazy.Addr), uintptr(lazy.Size), 0) //nolint:errcheck // it is mapped
 	g := planOwnGlance(t)
 	child := int(forkSelf(must.Get(unix.BytePtrFromString(family.ForkName))))
-	g.Keep(nil, must.Get(proc.Identify(child)), 0)
+	g.Keep(nil, must.Get(proc.Identify(child)), Guard{}, 0)
 	if zeros := within(must.Get(g.listed()).zero, []image.Range{{Addr: lazy.Addr, Size: uint64(lazy.Size)}}); len(zeros) > 0 {
 		t.Errorf("%v are taken for zeros", zeros)
 	}
@@ -85,7 +85,7 @@ func TestAForkThatMemoryIsShortOfIsEndedAndNotRead(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	child := int(forkSelf(must.Get(unix.BytePtrFromString(family.ForkName))))
-	f := keepFork(must.Get(proc.Identify(child)), os.Getpid(), math.MaxInt64)
+	f := keepFork(must.Get(proc.Identify(child)), proc.ID{}, Guard{LeastSpare: math.MaxInt64}, 0)
 	must.Get(unix.Wait4(child, nil, unix.WALL, nil))
 	if f.life.Err() == nil {
 		t.Error("it was killed while a reading of it could still count as whole")

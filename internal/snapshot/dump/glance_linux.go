@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"lull.example/lull/internal/base/budget"
 	"lull.example/lull/internal/base/proc"
@@ -35,7 +36,7 @@ type Glance struct {
 	unforked []image.Range // what is never read from the fork
 	pages    map[uint64][]byte
 	fork     *fork
-	lazy     []image.Range // as readLazy gives them; a fork fills their missing pages with zeros
+	lazy     func() []image.Range // as readLazy gives them; a fork fills their missing pages with zeros
 	listed   func() (layout, error)
 	// Asked has the pages to read at that moment, most needed first.
 	Asked []uint64
@@ -128,8 +129,7 @@ func (g *Glance) NeedsPages() bool {
 }
 
 // Keep takes the first of the pages that were asked for, and the fork unless that is zero. Close must follow.
-// The fork ends by itself if its parent's cgroups have less than some bytes to spare.
-func (g *Glance) Keep(pages [][]byte, forked proc.ID, leastSpare int64) {
+func (g *Glance) Keep(pages [][]byte, forked proc.ID, guard Guard, life time.Duration) {
 	after := readAssigned(g.from)
 	maps.DeleteFunc(g.pages, func(addr uint64, before []byte) bool { return !bytes.Equal(before, after[addr]) })
 	for i, page := range pages {
@@ -138,7 +138,9 @@ func (g *Glance) Keep(pages [][]byte, forked proc.ID, leastSpare int64) {
 		}
 	}
 	if forked != (proc.ID{}) {
-		g.fork, g.lazy = keepFork(forked, g.from.PID, leastSpare), readLazy(g.from.PID)
+		parent, _ := proc.Identify(g.from.PID) // one that has ended needs no guard
+		g.fork, g.lazy = keepFork(forked, parent, guard, life), sync.OnceValue(func() []image.Range { return readLazy(g.from.PID) })
+		go g.lazy() // it takes 10 ms for each GiB, which the request need not wait for
 		g.fork.awaitReady()
 	}
 	g.listed = sync.OnceValues(g.layout)
@@ -258,7 +260,7 @@ func (g *Glance) forkLayout() (layout, error) {
 		return layout{}, err
 	}
 	empty := slices.DeleteFunc(anonymous, func(m mapping) bool { return len(within([]image.Range{m.Range}, l.wanted)) > 0 })
-	l.zero = without(without(l.zero, g.lazy), g.maybeWiped(empty))
+	l.zero = without(without(l.zero, g.lazy()), g.maybeWiped(empty))
 	l.wanted = without(l.wanted, within(l.external, l.privateFiles))
 	// A fork's page tables lack the pages of libraries that were only read.
 	l.wanted = append(l.wanted, without(g.parent.external, g.parent.changeable())...)

@@ -62,7 +62,7 @@ func TestAForkNeverGivesWhatItDoesNotHaveOfItsMoment(t *testing.T) {
 	read := make([][]byte, len(g.Asked))
 	read[slices.Index(g.Asked, addr("read"))] = slices.Clone(mapped["read"])
 	child := int(forkSelf(must.Get(unix.BytePtrFromString(family.ForkName))))
-	g.Keep(read, must.Get(proc.Identify(child)), 0)
+	g.Keep(read, must.Get(proc.Identify(child)), Guard{}, 0)
 	for name, m := range mapped {
 		if !strings.HasSuffix(name, "file's") {
 			m[0] = 2

@@ -49,8 +49,8 @@ type maker struct {
 }
 
 const (
-	page, hugePage = snapshot.PageSize, 2 << 20
-	readWrite      = unix.PROT_READ | unix.PROT_WRITE
+	page      = snapshot.PageSize
+	readWrite = unix.PROT_READ | unix.PROT_WRITE
 )
 
 func makeMappings(seed uint64, folder string) {

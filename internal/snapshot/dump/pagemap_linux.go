@@ -22,6 +22,7 @@ const (
 	present state = 1 << 3
 	swapped state = 1 << 4 // or being moved, or marked in some other way
 	zeroed  state = 1 << 5 // it is the kernel's page of zeros
+	huge    state = 1 << 6
 	guard   state = 1 << 8
 )
 
@@ -39,21 +40,29 @@ func (r run) areZeros(in mapping) bool {
 // A lister yields, in order, the pages of a mapping that are in the page tables. It returns how far it has looked.
 type lister func(pagemap *os.File, m mapping, limit *budget.Budget, yield func(run)) (end uint64, _ error)
 
-// bestLister returns the quickest that this kernel has.
-var bestLister = sync.OnceValue(func() lister {
+// scannable returns the states that this kernel's PAGEMAP_SCAN knows, or none if it has no such call.
+var scannable = sync.OnceValue(func() state {
 	own, err := os.Open("/proc/self/pagemap")
 	if err != nil {
-		return listByEntries
+		return 0
 	}
 	defer own.Close()
 	for _, known := range []state{ofFile | present | swapped | zeroed | guard, ofFile | present | swapped | zeroed} {
 		limit, first := budget.New(1<<20, 1<<20), mapping{Range: image.Range{Size: snapshot.PageSize}}
 		if _, err := known.listByScan(own, first, &limit, func(run) {}); err == nil {
-			return known.listByScan
+			return known
 		}
 	}
-	return listByEntries
+	return 0
 })
+
+// bestLister returns the quickest that this kernel has.
+func bestLister() lister {
+	if scannable() == 0 {
+		return listByEntries
+	}
+	return scannable().listByScan
+}
 
 // listByScan needs Linux 6.7. Its cost follows the pages that are there, not the size of the mapping.
 func (known state) listByScan(pagemap *os.File, m mapping, limit *budget.Budget, yield func(run)) (uint64, error) {
