@@ -6,10 +6,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/home"
 )
 
@@ -96,4 +98,27 @@ func TestACountThatARebootLeavesShortSaysSo(t *testing.T) {
 	rig.Until(t, "the count names the host", func() bool {
 		return strings.Contains(c.breakpoint().Warning, "passes on host "+c.Hosts[0].Name+" are unknown")
 	})
+}
+
+// The first two passes wait on a host with no agent, while the other host's later ones use up the count's misses.
+func TestPassesThatAreLateForACountWithNoEndAreDoubted(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", ">= 4")
+	killAgentAndWatchdog(t, c.Hosts[1])
+	fleetTime := func() time.Time {
+		lag := rig.Must(c.Status(t.Context())).Clock.LagSeconds
+		return time.Now().Add(-time.Duration(lag * float64(time.Second)))
+	}
+	for pass, member := range []int{1, 1, 0, 0, 0, 0} {
+		<-c.send(member, fmt.Sprint(pass+1), "")
+		passed := fleetTime() // passes that are nearer than the skew have no known order, and busy cores slow the clock
+		rig.Until(t, "the clock has moved on", func() bool { return fleetTime().Sub(passed) > 4*hitcount.Skew })
+	}
+	c.awaitPasses(4)
+	rig.Check(t, c.Hosts[1].Restart())
+	for _, hit := range awaitHits(c.Admin, 3) {
+		if isLate := hit.Host == c.Hosts[1].Name; isLate != (hit.Doubt != "") {
+			t.Errorf("pass %q on host %s has the doubt %q", hit.Message, hit.Host, hit.Doubt)
+		}
+	}
 }

@@ -22,6 +22,8 @@ type Book struct {
 	UnknownOn []string `json:"unknown_on,omitempty"`
 	// Ahead is the fleet time up to which passes have been counted before all hosts' watermarks were past them.
 	Ahead int64 `json:"ahead,omitempty"`
+	// Ordered is a fleet time that no pass is later than, of those that were counted while their order mattered.
+	Ordered int64 `json:"ordered,omitempty"`
 	// WasBehind says that some counter has had answers which the Book does not know of.
 	WasBehind bool `json:"was_behind,omitempty"`
 	// Uncounted is how many passes have been taken off Total.
@@ -204,6 +206,12 @@ func (b *Book) needsRecords(r run) bool {
 func (b *Book) OrderMatters() bool {
 	r := b.run()
 	return r.free < forever || b.needsRecords(r)
+}
+
+// OrderMattersFor is OrderMatters for a pass of some time. Once all numbers to come are hits, as after the Nth of ">= N",
+// a late pass can still be from before that change, and so be no hit in truth.
+func (b *Book) OrderMattersFor(pass int64) bool {
+	return b.OrderMatters() || b.run().met && pass+int64(Skew) < b.Ordered
 }
 
 // IsNearChange reports whether the order matters to some more passes, or soon after them. Until then a flood must not wait for its shares.

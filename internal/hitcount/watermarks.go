@@ -127,11 +127,12 @@ func (w *Watermarks) Withdraw(host string, first int64) {
 	}
 }
 
-// Forget drops what a counter has said of passes that wait, since it has been closed.
+// Forget stops the wait for a counter's passes, since it has been closed. They may still come from their host's disk,
+// so that host's watermark stays short of them.
 func (w *Watermarks) Forget(epoch uint64) {
 	for _, m := range w.marks {
 		if m.epoch == epoch {
-			m.Since, m.Untested, m.withdrawn = 0, 0, 0
+			m.Watermark, m.withdrawn = Watermark{Through: m.completeUpTo()}, 0
 		}
 	}
 }

@@ -125,6 +125,7 @@ type count struct {
 	offers     map[string]offer          // by id
 	pasts      map[uint64]*hitcount.Past // by epoch; nil until the coordinator has answered
 	askedPasts time.Time
+	earlier    earlierPasses
 }
 
 // New returns a table with no counts. See Follow.
@@ -254,10 +255,36 @@ func (c *count) arm() {
 	}
 }
 
+// A session has the coordinator's calls about counts.
+type session interface {
+	count(context.Context, hostapi.CountRequest) (hostapi.CountReply, error)
+	pastCount(context.Context, hostapi.CountRequest) (hitcount.Past, error)
+	awaitRecall(context.Context, hostapi.CountRequest) error
+}
+
+type rpcSession struct{ client *rpc.Client }
+
+func (s rpcSession) count(ctx context.Context, request hostapi.CountRequest) (hostapi.CountReply, error) {
+	return hostapi.Count.Call(ctx, s.client, request)
+}
+
+func (s rpcSession) pastCount(ctx context.Context, request hostapi.CountRequest) (hitcount.Past, error) {
+	return hostapi.PastCount.Call(ctx, s.client, request)
+}
+
+func (s rpcSession) awaitRecall(ctx context.Context, request hostapi.CountRequest) error {
+	_, err := hostapi.AwaitRecall.Call(ctx, s.client, request)
+	return err
+}
+
 // Serve speaks for every count in one session, and returns why it has ended. Each
 // has calls of its own, since the coordinator may have to put one off.
 func (t *Table) Serve(ctx context.Context, client *rpc.Client) error {
 	t.config.Uplink.AwaitOffered(ctx, t.config.Outbox.Newest()) // so that hits under a closed counter's share are marked as late
+	return t.serve(ctx, rpcSession{client})
+}
+
+func (t *Table) serve(ctx context.Context, client session) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	lastOld := t.config.Orders.Get().Intents.LastID
 	served := map[*count]context.CancelFunc{}
@@ -296,9 +323,9 @@ func (c *count) request() hostapi.CountRequest {
 }
 
 // call sends a request, and takes in its answer.
-func (c *count) call(ctx context.Context, client *rpc.Client, request hostapi.CountRequest) error {
+func (c *count) call(ctx context.Context, client session, request hostapi.CountRequest) error {
 	c.table.config.Reporting(request)
-	reply, err := hostapi.Count.Call(ctx, client, request)
+	reply, err := client.count(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -323,7 +350,7 @@ func (c *count) call(ctx context.Context, client *rpc.Client, request hostapi.Co
 var errStalled = errors.New("the count is stalled")
 
 // serve speaks for one count. IsNew says that its breakpoint was set in this session.
-func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error {
+func (c *count) serve(ctx context.Context, client session, isNew bool) error {
 	var recalled chan error // while a recall is awaited
 	var sent hitcount.Report
 	var told hitcount.Watermark
@@ -352,8 +379,12 @@ func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error
 		if isSilent {
 			sent.IsLive = request.Report.IsLive
 		}
+		hasEarlier := c.hasEarlier(request.Report)
+		if hasEarlier { // or else new passes would be counted ahead of those, with no record to compare
+			request.Report.Keyed = request.Report.Wanted
+		}
 		r, first := request.Report, !asked && c.armed.Load()
-		request.WantsShare = !cleared && (first || r.Wanted > r.Decided)
+		request.WantsShare = !cleared && !hasEarlier && (first || r.Wanted > r.Decided)
 		passes, early := c.firstOffers(r)
 		request.Passes, request.Watermark = passes, c.watermark(unplaced, r, passes)
 		request.Unstored, request.Sent = unstored, c.table.config.FleetTime(request.Serial)
@@ -380,8 +411,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client, isNew bool) error
 		if r = c.account.Report(); r.Limit > r.Decided && recalled == nil {
 			recalled = make(chan error, 1)
 			go func(answer chan<- error) {
-				_, err := hostapi.AwaitRecall.Call(ctx, client, hostapi.CountRequest{Breakpoint: c.Breakpoint, Report: r})
-				answer <- err
+				answer <- client.awaitRecall(ctx, hostapi.CountRequest{Breakpoint: c.Breakpoint, Report: r})
 			}(recalled)
 		}
 		period := reportPeriod

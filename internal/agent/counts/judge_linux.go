@@ -192,6 +192,7 @@ func (t *Table) JudgeStored(record *hostapi.HitRecord) bool {
 	}
 	waiting := *record
 	answer := c.decide(record)
+	c.noteStored(record, waits, answer == pass.Unknown)
 	if answer == pass.Yes && c.settlesDoubt(waiting) {
 		*record = waiting
 		return true

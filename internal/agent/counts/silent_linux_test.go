@@ -50,7 +50,7 @@ func TestOnlyACountWithNothingToSayIsSilent(t *testing.T) {
 			var hasReported atomic.Bool
 			client := coordinatorThatHears(t, func() { hasReported.Store(true); end() })
 			var session sync.WaitGroup
-			session.Go(func() { _ = c.serve(ctx, client, test.isNew); end() })
+			session.Go(func() { _ = c.serve(ctx, rpcSession{client}, test.isNew); end() })
 			table.Flush(ctx)
 			end()
 			session.Wait()

@@ -66,6 +66,12 @@ func (c *count) watermark(u unplaced, r hitcount.Report, offered []hostapi.Waiti
 		stored = c.mostUnplaced(r)
 		rest.Untested += stored
 	}
+	c.mu.Lock()
+	if first, passes := c.earlier.behind(last, stored); first != 0 {
+		atLatest(first)
+		rest.Untested = max(rest.Untested, passes)
+	}
+	c.mu.Unlock()
 	if isSeen {
 		atLatest(next.time)
 	} else if stored > 0 || r.Wanted > last && c.hasPassesComing(hasForgotten) {

@@ -39,3 +39,27 @@ func TestAHostThatWasJustLostDelaysNoOthersShare(t *testing.T) {
 	}
 	knownbug.Expect(t, "lost-host-leaves-counted-hit-unread", showed)
 }
+
+// Host a's one pass is the fleet's first, but its share keeps no times. It is reported after b's, as busy cores can have it.
+func TestAHitAfterAReturnedShareHasNoDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, "== 200", 0)
+		f.logOnAllHosts()
+		share := f.report("a", hitcount.Report{Epoch: 10}).Spans[0]
+		var passes []hostapi.WaitingPass
+		for place := range uint64(199) {
+			passes = append(passes, passAt(2, place+1))
+			passes[place].Record.ID = fmt.Sprint("b", place+1)
+		}
+		go f.tell("b", 2, 0, hitcount.Report{Epoch: 20, Wanted: 199}, passes...)
+		time.Sleep(lateAge / 2)
+		f.tell("a", 3, 0, hitcount.Report{Epoch: 10, Decided: share.First, Limit: share.First, Wanted: share.First})
+		synctest.Wait()
+		f.expect("b199")
+		var showed error
+		if doubt := f.listed()[0].Doubt; doubt != "" {
+			showed = fmt.Errorf("the right hit was %s", doubt)
+		}
+		knownbug.Expect(t, "share-doubts-right-hit", showed)
+	})
+}

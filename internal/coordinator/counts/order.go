@@ -98,8 +98,17 @@ func (w *write) waitingBesides(c *call) (passes uint64, s hitcount.Standing) {
 	return passes + w.marks.Untested(c.host), s
 }
 
-// overtake follows the counting of a host's passes up to some time.
-func (w *write) overtake(host string, pass int64) {
+// mayHaveFalseHits reports whether a call's passes would all be hits, though some may be from before the count came that far.
+// They must then be numbered by their records, so that each of those gets its doubt.
+func (w *write) mayHaveFalseHits(c *call) bool {
+	return !w.book.OrderMatters() && w.book.OrderMattersFor(c.first) && w.marks.WasOvertaken(c.host, c.first)
+}
+
+// overtake follows the counting of a host's passes up to some time. WasOrdered says that their order mattered.
+func (w *write) overtake(host string, pass int64, wasOrdered bool) {
+	if wasOrdered {
+		w.book.Ordered = max(w.book.Ordered, pass)
+	}
 	if w.marks.Overtake(host, pass) {
 		w.book.Ahead = max(w.book.Ahead, pass)
 	}

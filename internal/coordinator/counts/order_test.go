@@ -222,3 +222,45 @@ func TestAHitNamesAHostThatOffersAnEarlierPassBehindALaterOne(t *testing.T) {
 		}
 	})
 }
+
+// Host a is absent while b's later passes take the count to its change. In truth a's first pass is the fleet's first.
+func TestALatePassIsNoCertainHitOfACountWithNoEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, ">= 3", 0)
+		f.logOnAllHosts()
+		f.fleet.AbsentFor = func(time.Duration) []string { return []string{"a"} }
+		f.fleet.AskWaiting = func(context.Context, string, int) (hostapi.Waiting, error) {
+			return hostapi.Waiting{}, context.DeadlineExceeded
+		}
+		f.tell("b", 3, 0, hitcount.Report{Epoch: 20, Wanted: 2}, passAt(2, 1), passAt(3, 2))
+		f.spec.Watermark.Since = int64(time.Second)
+		if reply := f.report("a", hitcount.Report{Epoch: 10, Wanted: 2}); len(reply.Spans) > 0 {
+			t.Errorf("with no records, host a was told %+v", reply)
+		}
+		f.tell("a", 4, 0, hitcount.Report{Epoch: 10, Wanted: 2}, passAt(1, 1), passAt(4, 2))
+		f.expect("1", "4")
+		for _, hit := range f.listed() {
+			if strings.Contains(hit.Doubt, "host a did not answer") != (hit.ID == "1") {
+				t.Errorf("hit %s has the doubt %q", hit.ID, hit.Doubt)
+			}
+		}
+	})
+}
+
+// Host a has told of a waiting pass, and reboots. It asks what became of its counter before it reports that pass again.
+func TestAPassThatWaitedBeforeARebootIsNotOvertaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, "== 1", 0)
+		f.logOnAllHosts()
+		f.fleet.AskWaiting = func(context.Context, string, int) (hostapi.Waiting, error) {
+			return hostapi.Waiting{Epoch: 11, Serial: 1, Watermark: hitcount.Watermark{Since: hitcount.AnyTime, Untested: 1}}, nil
+		}
+		f.tell("a", 3, 1, hitcount.Report{Epoch: 10, Wanted: 1})
+		must.Get(f.Past("a", hostapi.CountRequest{Breakpoint: 1, Report: hitcount.Report{Epoch: 10}}))
+		go f.tell("b", 3, 0, hitcount.Report{Epoch: 20, Wanted: 1}, passAt(2, 1))
+		time.Sleep(time.Second)
+		f.tell("a", 4, 0, hitcount.Report{Epoch: 11, Wanted: 1, Keyed: 1}, passAt(1, 1))
+		synctest.Wait()
+		f.expect("1")
+	})
+}

@@ -261,9 +261,9 @@ func (w *write) note(c *call) {
 			w.close(other)
 		}
 	}
-	before := w.book.Total
+	before, isOrdered := w.book.Total, w.book.OrderMatters()
 	if w.book.Note(c.host, c.Report); w.book.Total > before { // under a share, at times that are not known
-		w.overtake(c.host, c.arrived.UnixNano())
+		w.overtake(c.host, c.arrived.UnixNano(), isOrdered)
 	}
 	w.book.Hosts[epoch].Memory = w.memories[c.host]
 	if wasClosed && !known.Closed {
@@ -354,11 +354,23 @@ func (w *write) next(c *call) *hostapi.WaitingPass {
 func (w *write) skip() {
 	for _, c := range w.calls {
 		e := w.book.Hosts[c.Report.Epoch]
-		if before := e.Through; c.Report.Wanted > before {
+		if before, isOrdered := e.Through, w.book.OrderMatters(); c.Report.Wanted > before && !w.mayHaveFalseHits(c) {
 			others, _ := w.waitingBesides(c)
 			if w.book.Skip(c.Report.Epoch, c.Report.Wanted, others); e.Through > before {
-				w.overtake(c.host, c.latestPass(e.Through))
+				w.overtake(c.host, c.latestPass(e.Through), isOrdered)
+				w.overtakeOffers(c, c.latestPass(e.Through))
 			}
+		}
+	}
+}
+
+// overtakeOffers follows a skip of one call's passes up to some time. Other calls' earlier passes are within their hosts' watermarks.
+// They were to be misses too, but the passes of a host that returns may yet push one onto a hit.
+func (w *write) overtakeOffers(skipped *call, pass int64) {
+	for _, c := range w.calls {
+		if next := w.next(c); c != skipped && next != nil && next.Record.Time.UnixNano() < pass {
+			w.marks.OvertakeOn(c.host, pass)
+			w.book.Ahead = max(w.book.Ahead, pass)
 		}
 	}
 }
@@ -425,7 +437,7 @@ func (w *write) number(c *call, p hostapi.WaitingPass, s hitcount.Standing) bool
 		return true
 	}
 	isOrdered, overtakenHost := w.book.OrderMatters(), ""
-	if isOrdered && w.marks.WasOvertaken(c.host, at) {
+	if w.book.OrderMattersFor(at) && w.marks.WasOvertaken(c.host, at) {
 		overtakenHost = c.host
 	}
 	hit, ok := w.book.Number(hitcount.Pass{Epoch: epoch, Place: place, Time: at, Held: p.Held})
@@ -447,7 +459,7 @@ func (w *write) number(c *call, p hostapi.WaitingPass, s hitcount.Standing) bool
 			keyedMisses.Put(w.tx, w.promiseKey(id), true)
 		}
 	}
-	w.overtake(c.host, at)
+	w.overtake(c.host, at, isOrdered)
 	return true
 }
 
@@ -455,7 +467,7 @@ func (w *write) answer(c *call) {
 	epoch := c.Report.Epoch
 	e := w.book.Hosts[epoch]
 	c.reply.Spans, c.reply.Stalled = slices.Clone(e.Unheard), w.next(c) != nil
-	if c.WantsShare && c.Revision == w.revision && w.sharers > 0 && e.Through >= c.Report.Wanted && (!w.book.IsFull() || !w.mayLetGo) {
+	if c.WantsShare && c.Revision == w.revision && w.sharers > 0 && e.Through >= c.Report.Wanted && (!w.book.IsFull() || !w.mayLetGo) && !w.mayHaveFalseHits(c) {
 		others, _ := w.waitingBesides(c)
 		if share, given := w.book.Share(epoch, w.sharers, others); given {
 			c.reply.Spans = append(c.reply.Spans, share)
