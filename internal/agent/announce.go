@@ -29,15 +29,16 @@ func (a *hitService) stop(p *visit) (refusal string) {
 		return p.glance.keep()
 	}
 	if !p.mayStop() {
-		p.record.LetGo = true
-		return hostapi.StepNote
+		p.missed = hostapi.StepNote
+		return p.missed
 	}
 	if p.isResting() {
 		p.record.LetGo = true
-		return hostapi.RationNote
+		return hostapi.BudgetNote
 	}
 	if err := a.stopFor(p, pause.AnswerLimit); err != nil {
-		return err.Error()
+		p.missed = err.Error()
+		return p.missed
 	}
 	traced, err := p.copyStacks()
 	if err != nil { // a reader may yet make sense of it
@@ -59,10 +60,14 @@ func (a *hitService) stop(p *visit) (refusal string) {
 		if p.record.LetGo = ruling.LetGo; ruling.Rest > 0 {
 			a.restsUntil.Store(p.intent.Owner, time.Now().Add(ruling.Rest))
 		}
+		if ruling.Missed {
+			p.missed = ruling.Note
+		}
 		return ruling.Note
 	case err != nil || !a.pauses.Shown(p.At(), ruling.Pause):
 		a.outbox.Touch() // it may have heard
-		return pause.ErrUnheard.Error()
+		p.missed = pause.ErrUnheard.Error()
+		return p.missed
 	case ruling.Keeps:
 		a.listSnapshot(p)
 	default:
@@ -84,7 +89,7 @@ func (p *visit) mayStop() bool { return p.intent.Record > 0 || !p.hits.steps.Fle
 // isResting reports whether the pass's owner has had too much of the fleet's time.
 func (p *visit) isResting() bool {
 	until, isKnown := p.hits.restsUntil.Load(p.intent.Owner)
-	return p.intent.Rationed && isKnown && time.Now().Before(until.(time.Time))
+	return p.intent.IsBudgeted() && isKnown && time.Now().Before(until.(time.Time))
 }
 
 // holdForReader gives a reader as long as for a condition, once the coordinator has shown that it can be called.

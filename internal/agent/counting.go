@@ -34,7 +34,9 @@ func (v *visit) count() {
 	switch {
 	case v.state.Holds():
 		defer v.glance.startSoon(true)()
-		v.countWithin(v.verdictContext(), v.verdictContext())
+		if v.countWithin(v.verdictContext(), v.verdictContext()); !v.state.Holds() {
+			v.miss(v.state.Refusal())
+		}
 	case v.intent.Location == api.AtError && v.intent.Times > 0 && !v.state.WasDeferred() && v.Outcome.Parks():
 		v.countError()
 	case !v.Outcome.Parks() || !v.followsUntested(): // the scan of the rings must not wait

@@ -54,8 +54,10 @@ type glance struct {
 // admitGlance returns nil if a pass is not to be glanced at, and why not if that was its only way to a snapshot. It must not wait.
 func (a *hitService) admitGlance(v *visit) (_ *glance, refusal string) {
 	switch isHeld := v.Outcome == trap.Held; {
-	case !v.intent.Snapshot || v.intent.Idle || v.intent.Record > 0, isHeld && !a.steps.FleetRuns():
+	case !v.intent.Snapshot && !v.intent.Stops() || v.intent.Idle, isHeld && v.mayStop():
 		return nil, ""
+	case v.intent.Stops() && !a.missed.mayKeep(int(v.Breakpoint), time.Now()):
+		return nil, tooManyMissed
 	case !a.uplink.Connected():
 		return nil, pause.ErrUnheard.Error()
 	case a.copies.IsSwamped():
@@ -177,6 +179,9 @@ func (g *glance) prolongHold(request token.Request) {
 // keep makes a snapshot of a pass that is a hit, and lists it. Otherwise it says why not.
 func (g *glance) keep() (refusal string) {
 	v, a := g.pass, g.pass.hits
+	if v.intent.Stops() && !a.missed.keep(int(v.Breakpoint), time.Now()) {
+		return tooManyMissed
+	}
 	switch g.take(); {
 	case errors.Is(g.err, trap.ErrNotParked):
 		return tooLateGlance
@@ -187,6 +192,9 @@ func (g *glance) keep() (refusal string) {
 	g.release()
 	v.noteRequest(v.stacks, glanceTracePatience)
 	v.record.Kind = api.HitSnapshot
+	if v.missed != "" {
+		v.record.Missed, v.record.LetGo, v.record.Note = true, v.intent.NeedsStop(), v.missedNote()
+	}
 	_, err := uplink.Insist(g.verdict, &a.uplink, hostapi.KeepSighting, hostapi.SightingVerdict{Name: g.name, Hit: &v.record.Hit, IsInTime: g.isInTime})
 	if err != nil {
 		return "the coordinator was lost as it was taken"

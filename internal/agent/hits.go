@@ -29,6 +29,7 @@ type hitService struct {
 	storing     atomic.Int32 // above 0 while a snapshot's outcome has yet to be listed
 	copies      *lend.Copies
 	glanceTime  timeShare
+	missed      missedSnapshots
 	delays      delay.Ledger[hostapi.Work]
 	kinDelays   delay.Ledger[kin]
 	callDelays  delay.Ledger[sender]
@@ -96,6 +97,7 @@ func (a *hitService) dispatch(m *members.Member, taken *members.TakenHit, visits
 	} else if intent.Log != "" && hit.Outcome != trap.Held {
 		v.asking, v.listing = m.Asking.Take(), m.Listing.Take()
 	}
+	v.missed = v.whyMissed()
 	v.glance, v.whyNoGlance = a.admitGlance(v)
 	isSnapshot := v.glance != nil || intent.Keeps() && hit.Outcome == trap.Held // which has limits of its own
 	if hit.Marks&trap.Faulted == 0 && !isSnapshot {

@@ -62,7 +62,8 @@ type visit struct {
 
 	glance      *glance // nil unless it may yet be a snapshot with no pause
 	whyNoGlance string
-	failsAlways bool // its snapshot has failed, as the next pass's would
+	missed      string // why it cannot stop the fleet, if it should
+	failsAlways bool   // its snapshot has failed, as the next pass's would
 }
 
 // begin sees a pass through. The plan is nil if the process has gone, and none was kept.
@@ -102,7 +103,7 @@ func (v *visit) begin(plan *hostapi.Plan) {
 	} else if v.whyNoGlance != "" {
 		v.state.Refused(v.whyNoGlance)
 	} else if v.intent.Stops() && !v.state.Holds() {
-		v.state.Refused(pause.ErrStopsOff.Error())
+		v.state.Refused(v.missed)
 	}
 	v.noteError()
 	v.run()
@@ -253,7 +254,7 @@ func (v *visit) testInPause() {
 		question.Holds, question.Breakpoint = true, int(v.Breakpoint)
 		reading, err := a.readPass(v.verdictContext(), question)
 		if err != nil {
-			v.state.Refused("no reader answered in time to test its condition")
+			v.miss("no reader answered in time to test its condition")
 			return
 		}
 		a.lacks.note(v, reading)
@@ -264,6 +265,14 @@ func (v *visit) testInPause() {
 		}
 		options.Also = more // the thread has not moved, so it can be copied again
 	}
+}
+
+// miss gives up a pass's stop, or its snapshot.
+func (v *visit) miss(why string) {
+	if v.intent.Stops() {
+		v.missed = cmp.Or(v.missed, why)
+	}
+	v.state.Refused(why)
 }
 
 func (v *visit) stop() {
@@ -356,15 +365,22 @@ func (v *visit) Stored(err error) {
 
 // finalRecord says what the hit lacks, and why it did not stop the fleet.
 func (v *visit) finalRecord() hostapi.HitRecord {
-	record, lack := v.record, "it did not stop the fleet"
-	if v.intent.Keeps() && !v.failsAlways && v.Outcome != trap.Forked { // so the next pass takes its place
+	record, refusal, note := v.record, v.state.Refusal(), ""
+	if v.missed != "" || v.intent.Keeps() && !v.failsAlways && v.Outcome != trap.Forked { // so the next pass takes its place
 		record.LetGo = true
 	}
-	if !v.intent.Stops() {
-		lack = "it has no snapshot"
+	switch record.Missed = v.missed != ""; {
+	case record.Missed && refusal != "" && refusal != v.missed:
+		note = v.missedNote() + "; it has no snapshot, because " + refusal
+	case record.Missed:
+		note = v.missedNote()
+	case refusal != "" && v.intent.Stops():
+		note = "it did not stop the fleet, because " + refusal
+	case refusal != "":
+		note = "it has no snapshot, because " + refusal
 	}
-	if refusal := v.state.Refusal(); refusal != "" && !record.Uncounted {
-		record.Note = lack + ", because " + refusal
+	if note != "" && !record.Uncounted {
+		record.Note = note
 	}
 	return record.WithUnread(v.state.Unread())
 }

@@ -49,6 +49,9 @@ type BreakpointSpec struct {
 	// Rationed gives those pauses only a share of the fleet's time, and a burst of its traps none.
 	// The coordinator sets it for a user who may not hold the fleet.
 	Rationed bool `json:"rationed,omitempty"`
+	// AlwaysReady keeps the fleet ready for its stops even where that slows the clock. It is off because everyone then pays for as long
+	// as the breakpoint waits. Turn it on for a hit that nobody can repeat or announce. See journal/windows.md.
+	AlwaysReady bool `json:"always_ready,omitempty"`
 	// Record adds so many steps to the snapshot, which go into calls with Into.
 	Record int  `json:"record,omitempty"`
 	Into   bool `json:"into,omitempty"`
@@ -78,12 +81,15 @@ func (s BreakpointSpec) Stops() bool {
 	return !s.Capture && s.Log == "" && !s.Idle && (!s.Snapshot || s.Pause || s.Record > 0)
 }
 
+// NeedsStop reports whether only a stop of the fleet serves it. A snapshot that asks for a pause may do without.
+func (s BreakpointSpec) NeedsStop() bool { return s.Record > 0 || s.Stops() && !s.Snapshot }
+
 // Keeps reports whether a hit is kept as a snapshot, so that its stop waits for nobody.
 func (s BreakpointSpec) Keeps() bool { return s.Snapshot || s.Record > 0 }
 
 // Role returns the least that may set it. A record holds the fleet for all its steps, so it needs what a stop does.
 func (s BreakpointSpec) Role() Role {
-	if s.Record > 0 || s.Stops() && !s.Snapshot {
+	if s.NeedsStop() || s.AlwaysReady {
 		return RoleDebug
 	}
 	return RoleSnapshot
@@ -118,6 +124,10 @@ type Breakpoint struct {
 	Undecided int       `json:"undecided,omitempty"` // passes that are listed as HitUndecided, alone or in runs
 	Faults    []Fault   `json:"faults,omitempty"`
 	Warning   string    `json:"warning,omitempty"`
+	// OnlyInWindows says that its hits stop the fleet only while a window is open. See Readiness.
+	OnlyInWindows bool `json:"only_in_windows,omitempty"`
+	// Window, in the reply to a command that has opened one, says for how long a hit is sure to stop the fleet.
+	Window time.Duration `json:"window,omitempty"`
 	// InSession, in a list, says that the session which asks has set it.
 	InSession bool `json:"in_session,omitempty"`
 	// Passes is the count that HitCondition tests, as it was up to a second ago.
@@ -244,6 +254,8 @@ type Hit struct {
 	Note string `json:"note,omitempty"`
 	// LetGo says that a stop, snapshot or record gave way to other work on the fleet, or was lost to a fault, as its Note says. It does not use up its breakpoint's Times.
 	LetGo bool `json:"let_go,omitempty"`
+	// Missed says that it should have stopped the fleet and could not, as its Note says. It is a snapshot if one could be taken, and else a capture.
+	Missed bool `json:"missed,omitempty"`
 	// Warning says why the hit may not have met its condition after all, or that its trace id is unknown.
 	Warning string `json:"warning,omitempty"`
 	// NotAllowed says that the user's ticket leaves out its group, so its place in the code and its texts are missing.

@@ -73,6 +73,7 @@ type Status struct {
 	Address      string        `json:"address"` // the coordinator's; its web page is at https://ADDRESS/
 	Coordinators []Coordinator `json:"coordinators"`
 	Clock        Clock         `json:"clock"`
+	Readiness    Readiness     `json:"readiness"`
 	Hosts        []Host        `json:"hosts"`
 	Processes    []Process     `json:"processes"`
 	Disk         string        `json:"disk,omitempty"` // what is wrong with the coordinator's disk

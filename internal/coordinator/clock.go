@@ -13,7 +13,7 @@ import (
 
 var catchUpTable = store.Table[bool]("catch-up") // it lasts hours, so it must outlive a restart
 
-func (c *coordinator) startClock(tightestTimeout time.Duration, stepWallClock bool) error {
+func (c *coordinator) startClock(tolerance time.Duration, stepWallClock bool) error {
 	epoch, err := clock.Epochs.Load(c.db, clock.EpochKey)
 	if err != nil {
 		return err
@@ -35,7 +35,7 @@ func (c *coordinator) startClock(tightestTimeout time.Duration, stepWallClock bo
 		Conn:          datagrams,
 		Key:           c.tickets.ClockKey(c.orders.Get()),
 		Epoch:         epoch + 1,
-		Tolerance:     min(tightestTimeout/100*clock.TolerancePercent, time.Second), // the most that the protocol allows
+		Tolerance:     tolerance,
 		Roster:        c.orders.Get().Addresses(),
 		StepWallClock: stepWallClock,
 		Log:           slog.Default(),

@@ -17,6 +17,7 @@ import (
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/breakpoints"
+	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
@@ -30,6 +31,7 @@ import (
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/segments"
 	"lull.example/lull/internal/coordinator/snapshots"
+	"lull.example/lull/internal/coordinator/windows"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/migrate"
@@ -69,9 +71,12 @@ type Config struct {
 	// StepWallClock repays 15 minutes of lag in under an hour, not six. It is off because a program that compares its wall clock with
 	// its monotonic one notices. Turn it on if certificates from outside matter more than that. See journal/repaying-lag.md.
 	StepWallClock bool
-	HoldLimit     time.Duration // how long a hold lasts unless it is extended
-	IdleLimit     time.Duration // how long a hold lasts while its user does nothing and others wait
-	Snapshots     snapshots.Limits
+	// MaxLag ends a pause, and allows no other, once the fleet is so far behind real time. It is off because a long stop is then cut short.
+	// Set it if something outside the fleet refuses requests from a clock that is far behind. See journal/repaying-lag.md.
+	MaxLag    time.Duration
+	HoldLimit time.Duration // how long a hold lasts unless it is extended
+	IdleLimit time.Duration // how long a hold lasts while its user does nothing and others wait
+	Snapshots snapshots.Limits
 	// UnreachableIsGone drops a host that nobody can reach, even if it had services, so stops return by themselves. It is off because a host
 	// that was only cut off returns with its clock ahead. Turn it on where no such machine ever returns. See journal/gone-hosts.md.
 	UnreachableIsGone bool
@@ -87,6 +92,10 @@ type Config struct {
 	SavedDoubt string
 	// Reader, if it is set, has the arguments with which this program runs a reader beside the coordinator.
 	Reader []string
+}
+
+func (c Config) tolerance() time.Duration {
+	return min(cmp.Or(c.TightestTimeout, defaultTightestTimeout)/100*clock.TolerancePercent, time.Second) // the most that the protocol allows
 }
 
 func (c Config) snapshotWait() time.Duration {
@@ -201,10 +210,13 @@ func (c *coordinator) open(config Config) (err error) {
 	c.tickets.Orders = c.orders
 	c.tickets.RecallRevocations()
 	c.orders.Retry() // a new fleet's are not stored yet
-	if err := c.startClock(cmp.Or(config.TightestTimeout, defaultTightestTimeout), config.StepWallClock); err != nil {
+	if err := c.startClock(config.tolerance(), config.StepWallClock); err != nil {
 		return err
 	}
 	c.floor = floor.New(c.ctx, c.clock, crew{c}, cmp.Or(config.HoldLimit, defaultHoldLimit), c.audit.Post)
+	if c.windows, err = windows.Open(c.db, c.orders, c.clock, c.floor, config.tolerance(), config.MaxLag); err != nil {
+		return err
+	}
 	c.reach = &reach.Service{Orders: c.orders, Hosts: c.hosts, Readers: c.readers}
 	c.counts = breakpoints.OpenCounts(c.db, c.hits, c.orders, c.hosts, c.member.IsAlone, c.unheard)
 	if c.masks, err = mask.Open(c.db); err != nil {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"net/http"
+	"strings"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
@@ -20,6 +21,15 @@ func (c *coordinator) getHits(ctx context.Context, request api.HitsRequest) (api
 	}
 	c.breakpoints.AwaitGivenBack(ctx)
 	return c.stacks.GetHits(ctx, request)
+}
+
+// keepSighting tells the snapshot of a hit that could not stop the fleet why that was, and opens a window for the next hit.
+func (c *coordinator) keepSighting(ctx context.Context, verdict hostapi.SightingVerdict) (api.None, error) {
+	if hit := verdict.Hit; hit != nil && hit.Missed {
+		c.windows.Missed(hit.Breakpoint)
+		hit.Note = strings.Replace(hit.Note, hostapi.NotReadyNote, c.windows.WhyMissed(hit.Breakpoint), 1)
+	}
+	return c.taking.KeepSighting(ctx, verdict)
 }
 
 func (c *coordinator) joinReader(ctx context.Context, request readerapi.JoinRequest) (api.None, error) {
@@ -63,6 +73,7 @@ func (c *coordinator) routes() http.Handler {
 	api.GetTimeline.Handle(mux, limit, look, c.status.GetTimeline)
 	api.GetMasks.Handle(mux, limit, look, c.masks.Get)
 	api.Diagnose.Handle(mux, limit, look, c.status.Diagnose)
+	api.Ready.Handle(mux, limit, c.withFleet(look), c.windows.Ready)
 	api.EndSession.Handle(mux, limit, look, confirmed(c, c.pauses.EndSession))
 	mux.Handle("GET /metrics", look.Protect(c.metrics.Handler()))
 
@@ -116,7 +127,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.Announce.Handle(mux, limit, host, c.pauses.Announce)
 	hostapi.NoteDelay.Handle(mux, limit, host, c.taking.NoteDelay)
 	hostapi.Sight.Handle(mux, limit, host, c.taking.Sight)
-	hostapi.KeepSighting.Handle(mux, limit, host, c.taking.KeepSighting)
+	hostapi.KeepSighting.Handle(mux, limit, host, c.keepSighting)
 	hostapi.AwaitSnapshot.Handle(mux, limit, host, c.taking.AwaitSnapshot)
 	hostapi.AwaitStored.Handle(mux, limit, host, c.taking.AwaitStored)
 	hostapi.FindOpenPeers.Handle(mux, hostapi.MaxRequestBytes, host, c.pauses.FindOpenPeers)

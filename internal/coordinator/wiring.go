@@ -35,11 +35,13 @@ import (
 	"lull.example/lull/internal/coordinator/status"
 	"lull.example/lull/internal/coordinator/steps"
 	"lull.example/lull/internal/coordinator/taking"
+	"lull.example/lull/internal/coordinator/windows"
 )
 
 // A coordinator is its parts, each of which guards its own state. A lock is held across a call to another part only in these orders:
 //
 //	the roster, orders, and then hosts or the disk
+//	windows, and then the floor or the clock
 //	floor or clock, and then the pacer
 //	floor, and then the disk's queue, which never waits
 type coordinator struct {
@@ -70,6 +72,7 @@ type coordinator struct {
 	masks       *mask.List
 	clock       *clock.Clock
 	floor       *floor.Floor
+	windows     *windows.Service
 	recovery    *recovery.Service
 	importer    *restore.AuditImporter
 
@@ -91,6 +94,7 @@ type coordinator struct {
 // wire makes the services, and gives each the parts that it uses.
 func (c *coordinator) wire() {
 	c.member.floor.Store(c.floor)
+	c.hits.OnMissed = func(breakpoint int) { go c.windows.Missed(breakpoint) }
 	c.recovery = &recovery.Service{
 		Began: c.began, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Binaries: c.binaries, Sources: c.sourceFiles,
 		Blobs: c.blobs, Recoveries: &c.recoveries, Tickets: c.tickets, Audit: c.audit, Reach: c.reach, IsSafe: c.hasThree,
@@ -106,7 +110,7 @@ func (c *coordinator) wire() {
 	c.breakpoints = &breakpoints.Service{
 		Ctx: c.ctx, Began: c.began, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Counts: c.counts,
 		Recoveries: &c.recoveries, Skips: c.skips, Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor, Reach: c.reach,
-		Stacks: c.stacks, Admission: &c.backlog.Admission, SnapshotWait: c.member.config.snapshotWait(),
+		Windows: c.windows, Stacks: c.stacks, Admission: &c.backlog.Admission, SnapshotWait: c.member.config.snapshotWait(),
 	}
 	c.steps = &steps.Service{
 		Ctx: c.ctx, Orders: c.orders, Hosts: c.hosts, Tickets: c.tickets, Clock: c.clock, Floor: c.floor, Reach: c.reach,
@@ -114,7 +118,7 @@ func (c *coordinator) wire() {
 	}
 	c.pauses = &pauses.Service{
 		Ctx: c.ctx, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor,
-		Reach: c.reach, Stacks: c.stacks, Breakpoints: c.breakpoints, Steps: c.steps, IdleLimit: cmp.Or(c.member.config.IdleLimit, defaultIdleLimit),
+		Windows: c.windows, Reach: c.reach, Stacks: c.stacks, Breakpoints: c.breakpoints, Steps: c.steps, IdleLimit: cmp.Or(c.member.config.IdleLimit, defaultIdleLimit),
 	}
 	c.taking = &taking.Service{
 		Ctx: c.ctx, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs, Audit: c.audit,
@@ -131,10 +135,10 @@ func (c *coordinator) wire() {
 		Ctx: c.ctx, Term: c.term, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Tickets: c.tickets, Audit: c.audit,
 		Clock: c.clock, Floor: c.floor, Breakpoints: c.breakpoints, Pauses: c.pauses,
 	}
-	c.costs = &costs.Meter{Orders: c.orders, Hosts: c.hosts, Clock: c.clock, Floor: c.floor}
+	c.costs = &costs.Meter{Orders: c.orders, Hosts: c.hosts, Clock: c.clock, Floor: c.floor, Windows: c.windows}
 	c.status = &status.Service{
 		Term: c.term, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Readers: c.readers, Clock: c.clock,
-		Floor: c.floor, Blobs: c.blobs, Users: c.pauses.Users, Costs: c.costs, Stacks: c.stacks, Backlog: &c.backlog,
+		Floor: c.floor, Blobs: c.blobs, Users: c.pauses.Users, Costs: c.costs, Windows: c.windows, Stacks: c.stacks, Backlog: &c.backlog,
 	}
 	c.importer = &restore.AuditImporter{Audit: c.audit, Tickets: c.tickets, IsSafe: c.hasThree}
 	c.saving = &restore.Backups{Ctx: c.ctx, Home: c.member.config.Home, DB: c.db, Key: c.member.issuer.KeyFile(), Audit: c.audit, Mend: c.blobs.Mend}

@@ -20,8 +20,8 @@ type rounds struct {
 	echo    int64 // of the last sample
 	samples [32]int64
 	count   int
-	// These are the samples' quartiles, or 0 if there are none.
-	quick, median, round int64
+	// These are the samples' least and their quartiles, or 0 if there are none.
+	least, quick, median, round int64
 }
 
 // measure counts a stall once, however long it is: it says little about the next round.
@@ -35,5 +35,5 @@ func (r *rounds) measure(a answer, since int64) {
 	samples := r.samples
 	sorted := samples[:min(r.count, len(samples))]
 	slices.Sort(sorted)
-	r.quick, r.median, r.round = sorted[len(sorted)/4], sorted[len(sorted)/2], sorted[len(sorted)*3/4]
+	r.least, r.quick, r.median, r.round = sorted[0], sorted[len(sorted)/4], sorted[len(sorted)/2], sorted[len(sorted)*3/4]
 }

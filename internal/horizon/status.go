@@ -40,6 +40,7 @@ type Status struct {
 	Rate       float64
 	Lag        time.Duration // of the wall clock, behind real time
 	Round      time.Duration // for a grant to be acknowledged by every host
+	QuickRound time.Duration // the least that this has lately taken
 	Skew       time.Duration // between the held clocks of the latest confirmed pause
 	CatchingUp bool
 	Declined   bool // no catch-up begins by itself before the next pause
@@ -63,7 +64,7 @@ func (c *Coordinator) Status() Status {
 		Repaying: c.repayment.active && c.phase == Free && c.view.silent == 0,
 	}
 	if c.phase.lockstep() {
-		s.Round = time.Duration(c.pace.round)
+		s.Round, s.QuickRound = time.Duration(c.pace.round), time.Duration(c.pace.least)
 		s.Braker = c.view.braker
 		if c.pacedRate() < 1 || now-c.view.echo > c.cfg.Tolerance && len(c.members) > 0 {
 			s.Brake = c.slowedBy()

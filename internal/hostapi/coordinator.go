@@ -166,19 +166,24 @@ type Announcement struct {
 
 // A Ruling answers an Announcement.
 type Ruling struct {
-	LetGo bool `json:"let_go,omitempty"` // as in api.Hit
+	// These are as in api.Hit.
+	LetGo  bool `json:"let_go,omitempty"`
+	Missed bool `json:"missed,omitempty"`
 	// Pause is the number of the pause that shows the hit; the thread stays parked
 	// until that is over. Zero means capture it and let it go, and Note says why.
 	Pause uint32 `json:"pause,omitempty"`
 	Note  string `json:"note,omitempty"`
 	// Keeps says that the coordinator takes a snapshot, so the agent lists the hit only after AwaitSnapshot.
 	Keeps bool `json:"keeps,omitempty"`
-	// Rest is how long the host should let its owner's rationed hits go without asking, since asking stops the fleet.
+	// Rest is how long the host should let its owner's budgeted hits go without asking, since asking stops the fleet.
 	Rest time.Duration `json:"rest,omitempty"`
 }
 
-// RationNote is the note of such a hit.
-const RationNote = "snapshots with a pause had used up their share of the fleet's time"
+// BudgetNote is the note of such a hit.
+const BudgetNote = "snapshots with a pause had used up their share of the fleet's time"
+
+// NotReadyNote is all that a host knows of why a hit could not hold its clock.
+const NotReadyNote = "the fleet was not ready for stops; see `lull status`"
 
 // UnclaimRequest names threads that the host has given up. Their announcements may have come, or may come yet.
 type UnclaimRequest struct {

@@ -57,6 +57,8 @@ type Intent struct {
 	Pick token.Pick `json:"pick,omitempty"`
 	// Wait is the fleet's SnapshotWait when it was set, or 0.
 	Wait time.Duration `json:"wait,omitempty"`
+	// AddedPause says that the coordinator has set Pause, which its user had not asked for.
+	AddedPause bool `json:"added_pause,omitempty"`
 	// Spent says that it has had all its hits, and is only Disabled in case one of their snapshots is lost before it is stored.
 	Spent bool `json:"spent,omitempty"`
 	// StaysDisabled says that its owner had disabled it before it was Spent.
@@ -86,6 +88,9 @@ func (i Intent) WhyUnwanted(hit api.Hit) string {
 	}
 	return ""
 }
+
+// IsBudgeted reports whether its pauses come out of the fleet's budget, since nobody who may hold the fleet has chosen them.
+func (i Intent) IsBudgeted() bool { return i.Pause && (i.Rationed || i.AddedPause) && !i.AlwaysReady }
 
 // IsAside reports whether it has had all its hits, and yet stands.
 func (i Intent) IsAside() bool { return i.Spent || i.Idle }

@@ -209,7 +209,7 @@ type Taken struct {
 
 // Of returns a hit's record with this outcome.
 func (t Taken) Of(record HitRecord) HitRecord {
-	record.Note, record.Skipped, record.Storing, record.LetGo = t.Note, !t.Kept, t.Storing, t.LetGo
+	record.Note, record.Skipped, record.Storing, record.LetGo = t.Note, !t.Kept, t.Storing, t.LetGo || record.Missed && !t.Kept
 	switch {
 	case t.Kept && !t.Storing: // the snapshot has the stack, which must go when that is discarded
 		record.Stack, record.Builds, record.Revision = nil, nil, 0

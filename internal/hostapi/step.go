@@ -21,7 +21,7 @@ const TestLimit = 5 * time.Second
 // StepPatience is how much fleet time a step waits for something that may never come. It outlasts a timeout of 5 s.
 const StepPatience = 5500 * time.Millisecond
 
-// StepNote says why a hit that came during a step was captured.
+// StepNote says why a hit that came during a step did not stop the fleet.
 const StepNote = "the fleet was running for a step"
 
 // Calls about a step. Steps are numbered in rising order. One user steps at a time, beside any number of records.

@@ -203,7 +203,7 @@ func (m *Member) BreakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan)
 
 // WaitsOf returns how many park limits a thread waits for an agent that has not come yet.
 func WaitsOf(intent hostapi.Intent) uint8 {
-	if !intent.Snapshot || intent.Record > 0 {
+	if !intent.Keeps() && !intent.Stops() { // a hit that cannot stop the fleet is a snapshot too
 		return 1
 	}
 	return uint8(min(max(1, intent.ParkLimit()/trap.DefaultParkLimit-1), math.MaxUint8)) // an agent that comes adds at least one

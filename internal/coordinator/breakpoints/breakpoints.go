@@ -27,6 +27,7 @@ import (
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/stacks"
+	"lull.example/lull/internal/coordinator/windows"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -34,6 +35,8 @@ const (
 	defaultBreakpointLife = 4 * time.Hour
 	// wrapperPatience is how long a wrapper script gets to start its program.
 	wrapperPatience = 2 * time.Second
+	// expectTimeout is how long a host may take to arm an old breakpoint again.
+	expectTimeout = 2 * time.Second
 )
 
 func denied(have api.Role, spec api.BreakpointSpec) error {
@@ -56,16 +59,16 @@ func (c *Service) SetBreakpoint(ctx context.Context, spec api.BreakpointSpec) (a
 		return api.Breakpoint{}, err
 	}
 	intent := hostapi.Intent{BreakpointSpec: spec, Owner: who.Name, Session: who.Session}
-	defer c.needStops(intent)() // the horizon engages while symbols load
+	defer c.Windows.Prepare(intent)() // the horizon engages while symbols load
 	c.awaitProgram(ctx, spec.Group)
 	if err := c.Resolve(ctx, &intent); err != nil {
 		return api.Breakpoint{}, err
 	}
 	whyPause := c.chooseWay(ctx, &intent)
 	if whyPause != "" {
-		defer c.needStops(intent)()
+		defer c.Windows.Prepare(intent)()
 	}
-	c.awaitStops(ctx, intent)
+	c.Windows.AwaitReady(ctx, intent)
 	if ctx.Err() != nil {
 		return api.Breakpoint{}, ctx.Err()
 	}
@@ -78,6 +81,7 @@ func (c *Service) SetBreakpoint(ctx context.Context, spec api.BreakpointSpec) (a
 	c.Hosts.AwaitApplied(c.Ctx, version)
 	breakpoint, err := c.describe(id, intent)
 	warnOfPause(&breakpoint, whyPause)
+	breakpoint.Window = c.Windows.Promise(id, intent)
 	if now, stands := c.Orders.Get().Intents.ByID[id]; !stands || now.Spent { // it has had all its hits already, and the hosts no longer speak of it
 		breakpoint.Unarmed, breakpoint.Pending = nil, false
 	}
@@ -104,6 +108,7 @@ type Service struct {
 	Audit        *access.Audit
 	Clock        *clock.Clock
 	Floor        *floor.Floor
+	Windows      *windows.Service
 	Reach        *reach.Service
 	Stacks       *stacks.Service
 	Admission    *backlog.Admission
@@ -175,12 +180,9 @@ func (c *Service) describe(id int, intent hostapi.Intent) (api.Breakpoint, error
 	if !intent.Disabled && arming.Armed == 0 && c.awaitsLauncher(intent.Group) {
 		breakpoint.Pending = true
 	}
-	if status := c.Clock.Status(); intent.CanStop() && !status.Engaged && c.Clock.AreStopsOff(status) {
-		instead := "hits are captured, and do not stop the fleet: "
-		if intent.Snapshot && intent.Record == 0 {
-			instead = "snapshots are taken with no pause: "
-		}
-		breakpoint.Warning = instead + c.Clock.StopsOff(status)
+	breakpoint.Warning = cmp.Or(c.Windows.Warning(id, intent), breakpoint.Warning)
+	if intent.CanStop() && !intent.AlwaysReady {
+		breakpoint.OnlyInWindows = c.Windows.Readiness().OnlyInWindows
 	}
 	var ofCount []string
 	if intent.Counts() {
@@ -284,7 +286,7 @@ func (c *Service) RemoveBreakpoints(match func(int, hostapi.Intent) bool) (remov
 	if len(removed.ByID) > 0 {
 		c.Stacks.Fresh.Await(c.Ctx)
 		c.Floor.Tell(floor.Dequeue{Breakpoints: removed.IDs()})
-		c.Clock.UpdateDemand(0)
+		c.Windows.Update()
 	}
 	return removed, version
 }

@@ -30,6 +30,9 @@ func (c *Service) Change(ctx context.Context, request api.ChangeRequest) (api.Br
 	breakpoint, err := c.describe(request.ID, cmp.Or(c.Orders.Get().Intents.ByID[request.ID], intent))
 	breakpoint.RuledOut = ruledOut
 	warnOfPause(&breakpoint, whyPause)
+	if request.Edits() {
+		breakpoint.Window = c.Windows.Promise(request.ID, intent)
+	}
 	return breakpoint, err
 }
 
@@ -43,7 +46,7 @@ func (c *Service) edit(ctx context.Context, request api.ChangeRequest, trial hos
 	if err := CheckSpec(trial.BreakpointSpec); err != nil {
 		return intent, "", err
 	}
-	defer c.needStops(trial)()
+	defer c.Windows.Prepare(trial)()
 	if request.Condition != nil || request.Log != nil {
 		if err := c.Resolve(ctx, new(trial)); err != nil {
 			return intent, "", err
@@ -54,9 +57,9 @@ func (c *Service) edit(ctx context.Context, request api.ChangeRequest, trial hos
 		trial.Idle, trial.Pause = false, false
 		whyPause = c.chooseWay(ctx, &trial)
 		c.history.forgetRetakes(request.ID)
-		defer c.needStops(trial)()
+		defer c.Windows.Prepare(trial)()
 	}
-	c.awaitStops(ctx, trial)
+	c.Windows.AwaitReady(ctx, trial)
 	c.finishing.Lock() // or else it could be made idle for the snapshots that it had before
 	tally, tallyErr := c.Hits.TallyOf(request.ID)
 	version := c.Orders.Change(func(orders *hostapi.Orders) {
@@ -64,7 +67,8 @@ func (c *Service) edit(ctx context.Context, request api.ChangeRequest, trial hos
 		counted := intent.Counts()
 		request.Apply(&intent.BreakpointSpec)
 		if takesAnother && intent.Snapshot {
-			intent.Idle, intent.Pause, intent.Times = false, trial.Pause, max(intent.Times, tally.Kept()+1)
+			intent.Idle, intent.Times = false, max(intent.Times, tally.Kept()+1)
+			intent.Pause, intent.AddedPause = trial.Pause, trial.AddedPause
 			err = cmp.Or(err, tallyErr)
 		}
 		if !counted && intent.Counts() {
@@ -88,7 +92,7 @@ func (c *Service) edit(ctx context.Context, request api.ChangeRequest, trial hos
 		c.Stacks.Fresh.Await(c.Ctx)
 		c.Floor.Tell(floor.Dequeue{Breakpoints: []int{request.ID}})
 	}
-	c.Clock.UpdateDemand(0)
+	c.Windows.Update()
 	c.Hosts.AwaitApplied(ctx, version)
 	return intent, whyPause, nil
 }

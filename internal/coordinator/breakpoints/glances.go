@@ -80,7 +80,7 @@ func (c *Service) chooseWay(ctx context.Context, intent *hostapi.Intent) (whyPau
 	if !intent.Stops() {
 		c.Admission.Await(ctx, intent.Owner) // first, or a host that is behind would turn every breakpoint into a pause, with no queue
 		whyPause = c.whyPause(ctx, *intent)
-		intent.Pause = whyPause != ""
+		intent.Pause, intent.AddedPause = whyPause != "", whyPause != ""
 	}
 	return whyPause
 }
@@ -168,10 +168,10 @@ func (c *Service) ReviewSnapshot(ctx context.Context, id int, groups []string, s
 
 func (c *Service) addPause(ctx context.Context, id int, intent hostapi.Intent) {
 	intent = intent.WithSpent(false)
-	intent.Pause = true
-	defer c.needStops(intent)()
-	c.awaitStops(ctx, intent)
-	version := c.revise(id, func(intent *hostapi.Intent) { intent.Pause = intent.Keeps() })
-	c.Clock.UpdateDemand(0)
+	intent.Pause, intent.AddedPause = true, true
+	defer c.Windows.Prepare(intent)()
+	c.Windows.AwaitReady(ctx, intent)
+	version := c.revise(id, func(intent *hostapi.Intent) { intent.Pause, intent.AddedPause = intent.Keeps(), true })
+	c.Windows.Update()
 	c.Hosts.AwaitApplied(ctx, version)
 }

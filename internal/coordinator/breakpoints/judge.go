@@ -201,7 +201,7 @@ func (c *Service) ClearFinished() {
 	for _, id := range finished {
 		c.Audit.Post(intents[id].Owner, "breakpoint finished", fmt.Sprint(id))
 	}
-	c.Clock.UpdateDemand(0)
+	c.Windows.Update()
 }
 
 // AwaitGivenBack waits until the breakpoints whose snapshots have been lost are armed again.

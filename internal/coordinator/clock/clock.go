@@ -78,6 +78,7 @@ type Clock struct {
 
 	mu       sync.Mutex // taken before the pacer's
 	commands int        // under way, that need hits to be able to stop the fleet
+	isWanted bool       // for breakpoints
 }
 
 // UpdateDemand engages the horizon only while something may stop the fleet.
@@ -86,24 +87,35 @@ func (c *Clock) UpdateDemand(commands int) {
 	defer c.mu.Unlock()
 	c.commands += commands
 	c.ExpectHoldsAnywhere(c.commands > 0) // a step may end in any process
-	c.WantStops((c.commands > 0 || c.anyCanStop()) && len(c.Unjoined()) == 0)
+	c.WantStops((c.commands > 0 || c.isWanted) && len(c.Unjoined()) == 0)
 }
 
-// anyCanStop reports whether a breakpoint may stop the fleet. One that is only for some requests counts too:
-// engaging takes up to seconds, which a request would have to wait out on a running clock.
-func (c *Clock) anyCanStop() bool {
-	for _, intent := range c.Orders.Get().Intents.ByID {
-		if intent.CanStop() {
-			return true
-		}
+// WantForBreakpoints says whether the fleet is to be ready for hits. Package windows decides that.
+func (c *Clock) WantForBreakpoints(isWanted bool) {
+	c.mu.Lock()
+	hasChanged := c.isWanted != isWanted
+	c.isWanted = isWanted
+	c.mu.Unlock()
+	if hasChanged {
+		c.UpdateDemand(0)
 	}
-	return false
+}
+
+// IsWanted returns what WantForBreakpoints said last.
+func (c *Clock) IsWanted() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.isWanted
+}
+
+// IsBlocked reports whether something other than time keeps the horizon from engaging.
+func (c *Clock) IsBlocked(status pacer.Status) bool {
+	return status.Phase == pacer.Recovering || len(status.Silent)+len(status.Unaligned)+len(c.Unjoined()) > 0
 }
 
 // AreStopsOff reports whether something keeps hits from stopping the fleet, or would.
 func (c *Clock) AreStopsOff(status pacer.Status) bool {
-	isBlocked := status.Phase == pacer.Recovering || len(status.Silent)+len(status.Unaligned)+len(c.Unjoined()) > 0
-	return isBlocked || !status.Engaged && c.anyCanStop()
+	return c.IsBlocked(status) || !status.Engaged && c.IsWanted()
 }
 
 // NeedStops keeps the horizon engaged until done is called.

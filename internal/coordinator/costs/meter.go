@@ -11,6 +11,7 @@ import (
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/windows"
 	"lull.example/lull/internal/horizon"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
@@ -18,12 +19,13 @@ import (
 
 // A Meter watches the clock's lag grow, and charges each growth to whatever stood at the time. It is safe for concurrent use.
 type Meter struct {
-	Orders *intents.Book
-	Hosts  *hosts.Table
-	Clock  *clock.Clock
-	Floor  *floor.Floor
+	Orders  *intents.Book
+	Hosts   *hosts.Table
+	Clock   *clock.Clock
+	Floor   *floor.Floor
+	Windows *windows.Service
 
-	mu     sync.Mutex // taken before the floor's, the clock's and the hosts'
+	mu     sync.Mutex // taken before the windows', the floor's, the clock's and the hosts'
 	ledger Ledger
 	tested []int     // the breakpoints whose conditions are being tested in a pause
 	at     time.Time // of the last sample
@@ -41,8 +43,9 @@ func (m *Meter) Follow(ctx context.Context) {
 	})
 }
 
-// Sample charges what was lost since the last sample. Call it a few times a second, and at each change of the clock's state.
+// Sample charges what was lost since the last sample, here and to the budget. Call it a few times a second, and at each change of the clock's state.
 func (m *Meter) Sample(context.Context) {
+	m.Windows.Update()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.sample()
@@ -142,10 +145,8 @@ func (m *Meter) brakeOf(id pacer.HostID) Shares {
 // waiting returns the breakpoints that keep the horizon engaged. Any one of them would, so they share its cost equally.
 func (m *Meter) waiting() Shares {
 	shares := Shares{}
-	for id, intent := range m.Orders.Get().Intents.ByID {
-		if intent.CanStop() {
-			shares[api.Cause{Kind: api.CauseWaiting, User: intent.Owner, Breakpoint: id}] = 1
-		}
+	for _, stop := range m.Windows.Served() {
+		shares[api.Cause{Kind: api.CauseWaiting, User: stop.User, Breakpoint: stop.Breakpoint}] = 1
 	}
 	return shares
 }

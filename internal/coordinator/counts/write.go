@@ -181,7 +181,7 @@ func (w *write) close(epoch uint64) {
 func (w *write) keepPromises() {
 	for id, p := range w.promised {
 		if e := w.book.Hosts[p.Epoch]; e == nil || e.Closed {
-			p.Record.LetGo = w.keeps
+			p.Record.LetGo = w.keeps || w.mayLetGo
 			w.hits = append(w.hits, hitlog.HostRecord{Host: p.Host, Record: p.Record.WithUnread("its host was lost just after the pass")})
 			promises.Delete(w.tx, w.promiseKey(id))
 			delete(w.promised, id)

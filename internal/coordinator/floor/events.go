@@ -29,8 +29,6 @@ type Hit struct {
 	At     hostapi.Start
 	// Copy says that its processes are to be copied, and that it is shown to nobody.
 	Copy bool
-	// IsRationed says that its pause counts against its user's share of the time.
-	IsRationed bool
 	// Record is how many steps are then recorded, into calls if Into.
 	Record int
 	Into   bool

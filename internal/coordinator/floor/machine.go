@@ -23,7 +23,6 @@ const (
 // Why a hit or a hold does not stop the fleet.
 var (
 	ErrStopsOff  = errors.New("stops are off")
-	ErrRationed  = errors.New(hostapi.RationNote)
 	ErrStepping  = errors.New(hostapi.StepNote)
 	errWithdrawn = errors.New("its host gave up waiting for the coordinator")
 )
@@ -55,11 +54,9 @@ type Machine struct {
 	unclaimed  uint32                 // the last pause that was seen with no hold
 
 	beforeLapse lapseRescue
-	noticeLasts bool                 // the notice is of a hold that was taken away, which a colleague's continue must not erase
-	lastRun     uint64               // the last stop after which some process may have run
-	continued   map[string]uint64    // the stop at which each user last ended their own hold
-	repaid      map[string]time.Time // when each user's rationed pauses will be back within their share
-	repaidByAll time.Time            // likewise, for all users together
+	noticeLasts bool              // the notice is of a hold that was taken away, which a colleague's continue must not erase
+	lastRun     uint64            // the last stop after which some process may have run
+	continued   map[string]uint64 // the stop at which each user last ended their own hold
 
 	// These last for one Step.
 	now     time.Time
@@ -69,7 +66,7 @@ type Machine struct {
 // NewMachine counts from the time, which keeps a client from mistaking a new coordinator's state for the old one's.
 func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
 	start := uint64(now.UnixMicro())
-	return &Machine{holdLimit: holdLimit, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, lastRun: start, repaid: map[string]time.Time{}, continued: map[string]uint64{}, rulings: map[string]uint32{}, withdrawn: map[hostapi.Start]bool{}}
+	return &Machine{holdLimit: holdLimit, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, lastRun: start, continued: map[string]uint64{}, rulings: map[string]uint32{}, withdrawn: map[hostapi.Start]bool{}}
 }
 
 // State is what everyone is shown.
@@ -118,7 +115,6 @@ func (m *Machine) Standstill() uint64 {
 
 // Step takes in one event.
 func (m *Machine) Step(event Event, now time.Time) []Effect {
-	m.chargeRations(now)
 	m.now, m.effects = now, nil
 	switch e := event.(type) {
 	case Hold:
@@ -320,8 +316,6 @@ func (m *Machine) announce(e Announce) {
 		m.emit(Granted{pause, true})
 	case m.step != nil && m.step.running && !e.Copy:
 		m.emit(Refused{ErrStepping})
-	case e.IsRationed && m.isOverRation(e.Holder.User):
-		m.emit(Refused{ErrRationed})
 	default:
 		m.emit(Stop{e})
 	}
@@ -349,9 +343,6 @@ func (m *Machine) admit(hit *Hit) {
 		clear(m.rulings)
 	}
 	hit.moves, m.rulings[hit.ID] = m.moves, m.pause
-	if hit.IsRationed && len(m.holds) == 0 && !m.jobsKeepPause() { // it has begun this pause
-		m.chargeRation(hit.Holder.User, resumeCost)
-	}
 	switch {
 	case hit.Record > 0:
 		j := m.addJob(api.JobRecord, hit.Holder, hit)

@@ -24,6 +24,9 @@ var Migration = migrate.Unsealed(limits, true)
 
 // A Store lists each hit once, however often it is reported. It is safe for concurrent use.
 type Store struct {
+	// OnMissed, if it is set before the first write, is told of each new hit that could not stop the fleet. It must not wait.
+	OnMissed func(breakpoint int)
+
 	db      *store.DB
 	log     hitlog.Log
 	readers sync.Map      // of *notify.Signal, by owner, so that a hit wakes only those who want it
@@ -67,6 +70,9 @@ func (s *Store) announceAlike(record *hitlog.Record, hits int) {
 		s.added.Add(uint64(hits))
 		s.signalFor(record.Owner).Broadcast()
 		s.signalFor("").Broadcast()
+		if record.Missed && s.OnMissed != nil {
+			s.OnMissed(record.Breakpoint)
+		}
 	}
 }
 

@@ -19,12 +19,17 @@ func (c *Service) Announce(ctx context.Context, request hostapi.Announcement) (h
 	}
 	intent := c.Orders.Get().Intents.ByID[request.Hit.Breakpoint]
 	ruling := hostapi.Ruling{Keeps: intent.Keeps()}
+	if intent.IsBudgeted() && c.Floor.JobOf(request.Hit.ID) == nil { // or else the announcement is a repetition
+		if ruling.Rest = c.Windows.AdmitPause(intent.Owner); ruling.Rest > 0 {
+			ruling.Note, ruling.LetGo = hostapi.BudgetNote, true
+			return ruling, nil
+		}
+	}
 	ruling.Pause, err = c.stopFor(link.Name, intent, request)
 	if err != nil {
-		ruling.Note, ruling.LetGo = err.Error(), errors.Is(err, floor.ErrStepping) || errors.As(err, new(unwanted)) && !intent.Disabled
-	}
-	if errors.Is(err, floor.ErrRationed) {
-		ruling.LetGo, ruling.Rest = true, c.Floor.Rest(intent.Owner)
+		isUnwanted := errors.As(err, new(unwanted))
+		ruling.Note, ruling.Missed = err.Error(), !isUnwanted && !errors.Is(err, errCleared)
+		ruling.LetGo = ruling.Missed || isUnwanted && !intent.Disabled
 	}
 	return ruling, nil
 }
@@ -44,7 +49,7 @@ func (c *Service) stopFor(host string, intent hostapi.Intent, request hostapi.An
 	}
 	queued := hit.ForFloor(access.HolderOf(intent))
 	queued.Copy, queued.Record, queued.Into = intent.Keeps(), intent.Record, intent.Into
-	queued.IsRationed, queued.Within = intent.Rationed, intent.Within
+	queued.Within = intent.Within
 	pause, err := c.Floor.Announce(queued, stands, func() {
 		if queued.Copy {
 			return

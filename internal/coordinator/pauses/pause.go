@@ -22,6 +22,7 @@ import (
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/stacks"
 	"lull.example/lull/internal/coordinator/steps"
+	"lull.example/lull/internal/coordinator/windows"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -35,6 +36,7 @@ type Service struct {
 	Audit       *access.Audit
 	Clock       *clock.Clock
 	Floor       *floor.Floor
+	Windows     *windows.Service
 	Reach       *reach.Service
 	Stacks      *stacks.Service
 	Breakpoints *breakpoints.Service

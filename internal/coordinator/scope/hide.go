@@ -16,7 +16,7 @@ func Hit(groups api.Groups, hit api.Hit) api.Hit {
 	}
 	return api.Hit{
 		ID: hit.ID, Breakpoint: hit.Breakpoint, Owner: hit.Owner, Kind: hit.Kind, Time: hit.Time, Process: hit.Process, Group: hit.Group, Host: hit.Host,
-		Kept: hit.Kept, Storing: hit.Storing, LetGo: hit.LetGo,
+		Kept: hit.Kept, Storing: hit.Storing, LetGo: hit.LetGo, Missed: hit.Missed,
 		NotAllowed: true, Function: api.NotAllowed, Note: "not allowed: your ticket leaves out its group",
 	}
 }
@@ -96,7 +96,7 @@ func breakpoint(groups api.Groups, b api.Breakpoint) api.Breakpoint {
 	}
 	spec := api.BreakpointSpec{
 		Group: b.Group, Within: b.Within, Location: api.NotAllowed,
-		Capture: b.Capture, Snapshot: b.Snapshot, Pause: b.Pause, Record: b.Record, Disabled: b.Disabled, Idle: b.Idle,
+		Capture: b.Capture, Snapshot: b.Snapshot, Pause: b.Pause, Record: b.Record, Disabled: b.Disabled, Idle: b.Idle, AlwaysReady: b.AlwaysReady,
 	}
 	if b.Log != "" {
 		spec.Log = api.NotAllowed

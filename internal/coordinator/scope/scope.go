@@ -20,6 +20,7 @@ func Filters() rpc.Filters {
 	api.GetTimeline.Filter(set, pass)
 	api.GetClockHistory.Filter(set, pass)
 	api.EndSession.Filter(set, pass)
+	api.Ready.Filter(set, pass)
 
 	// These list what anyone has done, so other groups' parts of the reply are hidden.
 	api.GetStatus.Filter(set, hiding[api.None](status))

@@ -24,6 +24,7 @@ import (
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/coordinator/stacks"
+	"lull.example/lull/internal/coordinator/windows"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
 )
@@ -43,6 +44,7 @@ type Service struct {
 	Stacks  *stacks.Service
 	Backlog *backlog.Backlog
 	Costs   *costs.Meter
+	Windows *windows.Service
 	Users   func() []string
 
 	warned  sync.Map // users who were told what will notice a pause
@@ -67,6 +69,7 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 			Repaying:   clock.Repaying,
 			LagWarning: lagWarning(clock),
 		},
+		Readiness: c.Windows.Readiness(),
 		Hosts:     []api.Host{},
 		Processes: []api.Process{},
 		Readers:   c.Readers.List(),

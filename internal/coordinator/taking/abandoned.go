@@ -21,7 +21,7 @@ func (c *Service) SettleAbandoned(ctx context.Context) {
 		if intent.IsAside() {
 			c.settle(ctx, c.Hits.Storing(id))
 		}
-		if intent.Keeps() && len(isSilent) > 0 {
+		if (intent.Keeps() || intent.Stops()) && len(isSilent) > 0 {
 			unlisted := c.Counts.Unlisted(id, time.Now().Add(-sightLimit)) // a host that loses only datagrams has begun its snapshot by then
 			c.settle(ctx, slices.DeleteFunc(unlisted, func(r hostapi.HitRecord) bool { return !isSilent[r.Host] }))
 		}

@@ -64,11 +64,13 @@ func (t *taking) review(hit *api.Hit, moments []snapshot.Moment, ofSteps lack) {
 	for _, l := range lacks {
 		shortfall = max(shortfall, l.shortfall)
 	}
-	if !t.isRetaken && (t.isReadEarly() || t.record != "" && shortfall == hostapi.Lost) {
+	if hit.Missed { // it has opened a window, in which the next pass can do better
+		hit.LetGo = hit.LetGo || shortfall != hostapi.Whole
+	} else if !t.isRetaken && (t.isReadEarly() || t.record != "" && shortfall == hostapi.Lost) {
 		t.isRetaken = t.Review(t.ctx, hit.Breakpoint, groups, shortfall)
 	}
 	notes := []string{ofSteps.note}
-	if first := t.moments[0]; first.walk.isUnheld && first.hit.Note != "" { // what a snapshot by hand is known to lack
+	if first := t.moments[0]; (first.walk.isUnheld || hit.Missed) && first.hit.Note != "" { // what a snapshot by hand lacks, or why a stop is a snapshot
 		notes = append(notes, first.hit.Note)
 	}
 	if len(lacks) > 0 {

@@ -19,7 +19,7 @@ import (
 	"lull.example/lull/internal/kube/login"
 )
 
-// Exit codes. `lull run` and `lull build` pass on those of their programs.
+// Exit codes. `lull run`, `lull send` and `lull build` pass on those of their programs.
 const (
 	exitFailure = 1
 	exitUsage   = 2

@@ -22,7 +22,7 @@ func controlCommands() []*cobra.Command {
 	return []*cobra.Command{
 		breakCommand(), breakpointsCommand(), clearCommand(),
 		switchCommand("disable", "Turn a breakpoint off, and keep it", true), switchCommand("enable", "Turn a breakpoint on again", false),
-		conditionCommand(), waitCommand(), pauseCommand(), continueCommand(),
+		conditionCommand(), sendCommand(), proxyCommand(), waitCommand(), pauseCommand(), continueCommand(),
 		stepCommand(api.StepOver, "Run the current hit's request to its next line"),
 		stepIntoCommand(),
 		stepCommand(api.StepOut, "Step out to the caller, in this service or a remote one"),
@@ -96,6 +96,7 @@ func waitCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "wait", Short: "Wait until the fleet is stopped; exit with 3 on time-out"}
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait; 0 means for ever")
 	return reporting(cmd, func(in *invocation) (api.FleetState, error) {
+		defer tellOfMissed(in)()
 		return await(in, api.Wait, api.None{}, *timeout)
 	}, showState)
 }

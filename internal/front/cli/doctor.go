@@ -41,8 +41,7 @@ func doctorCommand() *cobra.Command {
 func warnOfPause(in *invocation) error {
 	c, err := in.client()
 	if err == nil {
-		stderr := in.cmd.ErrOrStderr()
-		render.New(stderr, render.WantsColour(stderr)).Findings(client.PauseWarnings(in.ctx, c))
+		toStderr(in.cmd).Findings(client.PauseWarnings(in.ctx, c))
 	}
 	return err
 }

@@ -24,6 +24,7 @@ func BreakpointFlags(flags *pflag.FlagSet, spec *api.BreakpointSpec) {
 	flags.Var((*ByteSize)(&spec.CaptureSize), "capture-size", "copy up to this `size` of what the frames reach in each process, such as 1MB (default 64KB, and at most 8MB)")
 	flags.BoolVar(&spec.Snapshot, "snapshot", spec.Snapshot, "copy the request's processes while the fleet runs, and read them later; --times is then 1 unless it is given")
 	flags.BoolVar(&spec.Pause, "pause", spec.Pause, "with --snapshot, pause the fleet for the copies, so that all are of one moment, however large or far")
+	flags.BoolVar(&spec.AlwaysReady, "always-ready", false, "keep the fleet ready for this stop even where that slows its clock, for a hit that comes later than 10s and not through lull send")
 	flags.IntVar(&spec.Record, "record", 0, "take a snapshot, and keep each of up to `N` steps after it")
 	flags.BoolVar(&spec.Checkpoints, "checkpoints", false, "with --snapshot, also copy what the rest of the request reads, so that private steps pass its calls")
 	flags.BoolVar(&spec.Into, "into", false, "with --record, step into calls, remote ones too")

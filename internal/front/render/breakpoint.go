@@ -13,6 +13,9 @@ import (
 func (p *Printer) Breakpoint(b api.Breakpoint) {
 	p.line(strong.of("Breakpoint %d", b.ID), plain.of(" on %s at %s%s: %s.", group(b), location(b), prefixed(" (", terms(b), ")"), armed(b)))
 	p.problems(b)
+	if window := Window(b); window != "" {
+		p.Linef("%s", window)
+	}
 	for _, hit := range b.RuledOut {
 		p.Linef("%s", RuledOut(hit))
 	}
@@ -156,6 +159,8 @@ func terms(b api.Breakpoint) string {
 	add(b.Record > 0, "record "+Count(b.Record, "step"))
 	add(b.Checkpoints && b.Snapshot, "with checkpoints")
 	add(b.Into, "into calls")
+	add(b.AlwaysReady, "always ready")
+	add(b.OnlyInWindows && b.Window == 0, "stops only in a window")
 	add(b.Capture, "capture")
 	add(b.CaptureSize != 0, "size "+strconv.Itoa(b.CaptureSize>>10)+"KB")
 	add(b.Log != "", "log "+strconv.Quote(b.Log))

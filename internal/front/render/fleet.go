@@ -83,6 +83,7 @@ func (p *Printer) Status(s api.Status, all bool) {
 	p.Holds(s.Holds)
 	p.jobs(s.Jobs)
 	p.clock(s.Clock)
+	p.readiness(s.Readiness)
 	p.costs(s.Costs)
 	var hosts, silent []string
 	for _, h := range s.Hosts {
