@@ -172,6 +172,7 @@ func TestEveryRouteKeepsToATicketsGroups(t *testing.T) {
 
 	probes := []probe{
 		{"whoami", "same", none}, {"masks", "same", none}, {"timeline", "same", none}, {"clock-history", "same", none}, {"end-session", "clean", none},
+		{"ready", "clean", api.ReadyRequest{Lease: "a", End: true}},
 		{"status", "hidden", none}, {"watch", "hidden", none}, {"wait", "hidden", none},
 		{"breakpoints", "hidden", none}, {"hits", "hidden", none}, {"hits", "hidden", api.HitsRequest{Back: true, Latest: 9}},
 		{"snapshots", "hidden", none}, {"steps", "hidden", api.HitRequest{Hit: theirs}}, {"steps", "hidden", api.HitRequest{Hit: captured}},

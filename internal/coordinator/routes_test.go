@@ -43,6 +43,7 @@ var duties = map[string]string{
 	"api.GetMasks":          "look",
 	"api.ChangeMasks":       "admin",
 	"api.Diagnose":          "look",
+	"api.Ready":             "look",
 	"api.EndSession":        "look audited",
 	"api.Break":             "look work audited",
 	"api.Change":            "snapshot work audited",

@@ -8,7 +8,6 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/doctor"
 	"lull.example/lull/internal/front/client"
-	"lull.example/lull/internal/front/render"
 )
 
 func doctorCommand() *cobra.Command {

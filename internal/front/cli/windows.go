@@ -10,10 +10,12 @@ import (
 	"os/signal"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/proxy"
 	"lull.example/lull/internal/front/render"
@@ -131,6 +133,7 @@ func tellOfMissed(in *invocation) (stop func()) {
 	ctx, cancel := context.WithCancel(in.ctx)
 	var telling sync.WaitGroup
 	telling.Go(func() {
+		notify.Sleep(ctx, 100*time.Millisecond)                                                                                     // a stop that is on its way needs the coordinator first
 		_ = client.Missed(ctx, c, func(hit api.Hit) { toStderr(in.cmd).Warnf("%s Still waiting for a stop.", render.Missed(hit)) }) // likewise
 	})
 	return func() {
