@@ -39,7 +39,6 @@ func TestAHitOutsideAWindowIsASnapshotAndOpensOne(t *testing.T) {
 		t.Errorf("break says %q", text)
 	}
 	r.awaitNoWindow()
-	r.wantFree()
 	if text := r.ada.Do("status") + r.ada.Do("breakpoints"); !strings.Contains(text, "none is open") || !strings.Contains(text, "stops only in a window") {
 		t.Errorf("the fleet says %s", text)
 	}

@@ -26,8 +26,7 @@ func (c *coordinator) getHits(ctx context.Context, request api.HitsRequest) (api
 // keepSighting tells the snapshot of a hit that could not stop the fleet why that was, and opens a window for the next hit.
 func (c *coordinator) keepSighting(ctx context.Context, verdict hostapi.SightingVerdict) (api.None, error) {
 	if hit := verdict.Hit; hit != nil && hit.Missed {
-		c.windows.Missed(hit.Breakpoint)
-		hit.Note = strings.Replace(hit.Note, hostapi.NotReadyNote, c.windows.WhyMissed(hit.Breakpoint), 1)
+		hit.Note = strings.Replace(hit.Note, hostapi.NotReadyNote, c.windows.Missed(hit.Breakpoint), 1)
 	}
 	return c.taking.KeepSighting(ctx, verdict)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -76,6 +77,8 @@ type Clock struct {
 	Orders *intents.Book
 	Hosts  *hosts.Table
 
+	allHaveJoined atomic.Bool
+
 	mu       sync.Mutex // taken before the pacer's
 	commands int        // under way, that need hits to be able to stop the fleet
 	isWanted bool       // for breakpoints
@@ -108,14 +111,18 @@ func (c *Clock) IsWanted() bool {
 	return c.isWanted
 }
 
-// IsBlocked reports whether something other than time keeps the horizon from engaging.
-func (c *Clock) IsBlocked(status pacer.Status) bool {
-	return status.Phase == pacer.Recovering || len(status.Silent)+len(status.Unaligned)+len(c.Unjoined()) > 0
+// AwaitsHosts reports whether any is Unjoined. It is cheap once none is, since a later host joins as it enters the roster.
+func (c *Clock) AwaitsHosts() bool {
+	if !c.allHaveJoined.Load() && len(c.Unjoined()) == 0 {
+		c.allHaveJoined.Store(true)
+	}
+	return !c.allHaveJoined.Load()
 }
 
 // AreStopsOff reports whether something keeps hits from stopping the fleet, or would.
 func (c *Clock) AreStopsOff(status pacer.Status) bool {
-	return c.IsBlocked(status) || !status.Engaged && c.IsWanted()
+	isBlocked := status.Phase == pacer.Recovering || len(status.Silent)+len(status.Unaligned)+len(c.Unjoined()) > 0
+	return isBlocked || !status.Engaged && c.IsWanted()
 }
 
 // NeedStops keeps the horizon engaged until done is called.

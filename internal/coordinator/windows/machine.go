@@ -20,6 +20,8 @@ import (
 const (
 	// engagePatience is how long a window may wait for the horizon to engage, before its own time begins to run.
 	engagePatience = 15 * time.Second
+	// blockPatience is how long a request waits for a silent host, which may be about to answer or to be set aside.
+	blockPatience = 3 * time.Second
 	// resumeTime is about how long the clock takes to regain its speed after a pause. Whoever caused the pause pays for that.
 	resumeTime = 250 * time.Millisecond
 	// settleTime is how long after a pause or a brake the clock's rate says nothing about readiness.
@@ -41,6 +43,8 @@ type Sample struct {
 	horizon.Status
 	// IsHeld says that a user's hold, step or record pauses or slows the clock.
 	IsHeld bool
+	// IsBlocked says that some host is silent, or has not joined.
+	IsBlocked bool
 	// IsLocal says that the fleet is a few agents on one machine. If its cores are busy, the clock is slowed to
 	// spare that machine's own services, and hardly anyone else pays. So only distance makes such a fleet costly.
 	IsLocal bool
@@ -66,6 +70,7 @@ type Machine struct {
 
 	now       time.Time
 	last      Sample
+	unblocked time.Time // when it last was not IsBlocked
 	disturbed time.Time // when the clock was last paused, held or braked
 	pausers   []string  // whose budgeted snapshots the present or the last pause is for
 	payers    []string  // who last had the fleet ready. They also pay for lifting the horizon.
@@ -86,6 +91,9 @@ func (m *Machine) SetStops(stops []Stop) {
 func (m *Machine) Observe(now time.Time, sample Sample) {
 	elapsed, last := now.Sub(m.now), m.last
 	m.now, m.last = now, sample
+	if !sample.IsBlocked || m.unblocked.IsZero() {
+		m.unblocked = now
+	}
 	if last.Phase == horizon.Recovering || sample.Phase == horizon.Recovering { // the lag is not known
 		return
 	}
@@ -96,7 +104,7 @@ func (m *Machine) Observe(now time.Time, sample Sample) {
 	for _, w := range m.windows {
 		switch {
 		case last.Paused, last.IsHeld: // no request gets through, and the window costs nothing
-		case last.Phase == horizon.Engaging && w.patience > 0:
+		case !last.Engaged && w.patience > 0:
 			w.patience -= elapsed
 		default:
 			w.left -= elapsed
@@ -219,11 +227,19 @@ func (m *Machine) Left(user string) time.Duration {
 	return 0
 }
 
-// Missed opens a window for a user whose hit could not stop the fleet, unless they have one.
-func (m *Machine) Missed(user string) {
-	if key := (Key{User: user}); m.windows[key] == nil {
-		m.Open(key, api.WindowLength)
+// Missed opens a window for a user whose hit could not stop the fleet, and reports whether they had none.
+func (m *Machine) Missed(user string) (hadNone bool) {
+	if m.Left(user) > 0 {
+		return false
 	}
+	m.Open(Key{User: user}, api.WindowLength)
+	return true
+}
+
+// IsHopeless reports whether a request should wait no longer for its window to be ready.
+func (m *Machine) IsHopeless(key Key) bool {
+	w := m.windows[key]
+	return !m.last.Engaged && (w == nil || w.patience <= 0 || m.now.Sub(m.unblocked) > blockPatience)
 }
 
 // Prepare opens a window for a stop that is still being set. Prepared must follow.

@@ -60,7 +60,8 @@ func (s *Service) with(use func(*Machine)) {
 		s.version, s.isLocal = orders.Version, isLocal(orders.Roster)
 		m.SetStops(stopsOf(orders.Intents))
 	}
-	m.Observe(time.Now(), Sample{Status: s.clock.Status(), IsHeld: s.floor.IsInUse(), IsLocal: s.isLocal})
+	status := s.clock.Status()
+	m.Observe(time.Now(), Sample{Status: status, IsHeld: s.floor.IsInUse(), IsBlocked: len(status.Silent) > 0 || s.clock.AwaitsHosts(), IsLocal: s.isLocal})
 	use(m)
 	s.clock.WantForBreakpoints(m.IsWanted())
 	if isCostly := m.gauge.isCostly; isCostly != s.isCostly {
@@ -129,42 +130,40 @@ func (s *Service) AwaitReady(ctx context.Context, intent hostapi.Intent) {
 	}
 }
 
-// Missed opens a window for the owner of a hit that could not stop the fleet.
-func (s *Service) Missed(breakpoint int) {
-	if intent, stands := s.orders.Get().Intents.ByID[breakpoint]; stands && intent.CanStop() {
-		s.with(func(m *Machine) { m.Missed(intent.Owner) })
+// Missed opens a window for the owner of a hit that could not stop the fleet, and says why the fleet was not ready.
+func (s *Service) Missed(breakpoint int) (why string) {
+	intent, stands := s.orders.Get().Intents.ByID[breakpoint]
+	if !stands || !intent.CanStop() {
+		return hostapi.NotReadyNote
 	}
-}
-
-// WhyMissed says why the fleet has just not been ready for a breakpoint's hit.
-func (s *Service) WhyMissed(breakpoint int) string {
-	intent := s.orders.Get().Intents.ByID[breakpoint]
-	if refusal := s.refusal(stopOf(breakpoint, intent)); refusal != "" {
-		return refusal
-	}
-	if s.Readiness().OnlyInWindows {
-		return fmt.Sprintf("no window was open; one now is, for %v, and `lull send` opens one for a request", api.WindowLength)
-	}
-	return hostapi.NotReadyNote
-}
-
-// refusal says why the fleet cannot be made ready for a stop, or is empty.
-func (s *Service) refusal(stop Stop) (why string) {
 	s.with(func(m *Machine) {
-		hasWindow := m.Left(stop.User) > 0
-		switch wait, pauseWait := m.Wait(stop.User), m.PauseWait(stop.User); {
-		case m.isCapped:
-			why = CappedNote(m.maxLag)
-		case stop.IsBudgeted && pauseWait > 0:
-			why = fmt.Sprintf("%s, for about %v more", hostapi.BudgetNote, roundUp(pauseWait))
-		case wait > 0 && !hasWindow && !stop.IsAlways:
-			why = fmt.Sprintf("windows have used up %s's share of the fleet's time, for about %v more; a breakpoint with --always-ready needs none", stop.User, roundUp(wait))
+		switch hadNone := m.Missed(intent.Owner); {
+		case m.refusal(stopOf(breakpoint, intent)) != "":
+			why = m.refusal(stopOf(breakpoint, intent))
+		case m.last.IsBlocked, !m.gauge.isCostly || intent.AlwaysReady:
+		case hadNone:
+			why = fmt.Sprintf("no window was open; one now is, for %v, and `lull send` opens one for a request", api.WindowLength)
+		default:
+			why = "its window had only just been opened; `lull send` waits until one is ready"
 		}
 	})
-	if status := s.clock.Status(); why == "" && s.clock.IsBlocked(status) && !status.Engaged {
-		why = "stops are off: " + s.clock.StopsOff(status)
+	if status := s.clock.Status(); why == "" && !status.Engaged {
+		return "stops were off: " + s.clock.StopsOff(status)
 	}
-	return why
+	return cmp.Or(why, hostapi.NotReadyNote)
+}
+
+// refusal says why the fleet will not be made ready for a stop, or is empty.
+func (m *Machine) refusal(stop Stop) string {
+	switch wait, pauseWait := m.Wait(stop.User), m.PauseWait(stop.User); {
+	case m.isCapped:
+		return CappedNote(m.maxLag)
+	case stop.IsBudgeted && pauseWait > 0:
+		return fmt.Sprintf("%s, for about %v more", hostapi.BudgetNote, roundUp(pauseWait))
+	case wait > 0 && m.Left(stop.User) == 0 && !stop.IsAlways:
+		return fmt.Sprintf("windows have used up %s's share of the fleet's time, for about %v more; a breakpoint with --always-ready needs none", stop.User, roundUp(wait))
+	}
+	return ""
 }
 
 func roundUp(d time.Duration) time.Duration { return d.Truncate(time.Second) + time.Second }
@@ -183,13 +182,17 @@ func (s *Service) Warning(id int, intent hostapi.Intent) string {
 	if intent.Snapshot && intent.Record == 0 {
 		instead = "its snapshots are taken with no pause"
 	}
-	if refusal := s.refusal(stopOf(id, intent)); refusal != "" {
-		return instead + ": " + refusal
+	why, status := "", s.clock.Status()
+	s.with(func(m *Machine) {
+		isAwaited := !m.gauge.isCostly || intent.AlwaysReady || m.last.IsBlocked || m.Left(intent.Owner) > 0
+		if why = m.refusal(stopOf(id, intent)); why == "" && isAwaited && !status.Engaged && s.clock.AreStopsOff(status) {
+			why = s.clock.StopsOff(status)
+		}
+	})
+	if why == "" {
+		return ""
 	}
-	if status := s.clock.Status(); !status.Engaged && s.clock.AreStopsOff(status) && !s.Readiness().OnlyInWindows {
-		return instead + ": " + s.clock.StopsOff(status)
-	}
-	return ""
+	return instead + ": " + why
 }
 
 // Promise returns for how long the fleet stays ready for a breakpoint that has just been prepared, or 0 if that is for good or not at all.
@@ -234,33 +237,29 @@ func (s *Service) Ready(ctx context.Context, request api.ReadyRequest) (reply ap
 
 // lease opens or renews a client's window, and says how far the fleet is from being ready.
 func (s *Service) lease(key Key) (reply api.ReadyReply, err error) {
-	var stop Stop
 	s.with(func(m *Machine) {
 		i := slices.IndexFunc(m.stops, func(s Stop) bool { return s.User == key.User })
 		if reply.NoStops = i < 0; reply.NoStops {
 			return
-		}
-		if stop = m.stops[i]; m.HasStops(key.User) {
-			stop.IsBudgeted = false
 		}
 		if m.windows[key] == nil && m.leasesOf(key.User) >= mostLeases {
 			err = rpc.Errorf(rpc.Conflict, "you have %d windows open, which is the limit", mostLeases)
 			return
 		}
 		m.Open(key, api.LeaseLength)
+		stop, other := m.stops[i], s.floor.OtherUser(key.User)
+		stop.IsBudgeted = stop.IsBudgeted && !m.HasStops(key.User) // or else another of their stops has a use for the window
+		switch reply.Refusal = m.refusal(stop); {
+		case reply.Refusal != "":
+		case other != "":
+			reply.Awaits = other + " has the fleet"
+		case m.IsHopeless(key):
+			reply.Refusal = "stops are off: " + s.clock.StopsOff(m.last.Status)
+		default:
+			reply.Awaits = s.clock.StopsOff(m.last.Status)
+		}
 	})
-	if reply.NoStops || err != nil {
-		return reply, err
-	}
-	other := s.floor.OtherUser(key.User)
-	switch reply.Refusal = s.refusal(stop); {
-	case reply.Refusal != "":
-	case other != "":
-		reply.Awaits = other + " has the fleet"
-	case !s.clock.Status().Engaged:
-		reply.Awaits = cmp.Or(s.clock.StopsOff(s.clock.Status()), hostapi.NotReadyNote)
-	}
-	return reply, nil
+	return reply, err
 }
 
 func (m *Machine) leasesOf(user string) (count int) {
