@@ -116,7 +116,7 @@ func (u user) waitsForCores() (sum time.Duration) {
 func TestStopThatAColleaguesStepTakesInIsToldToItsOwner(t *testing.T) {
 	s := startShop(t)
 	for round := 1; round <= 100; round++ {
-		if s.stepOverColleaguesStop(t, round) != api.HitCapture {
+		if s.stepOverColleaguesStop(t, round) == api.HitStop {
 			t.Log("it took", round, "rounds")
 			return
 		}
@@ -147,7 +147,7 @@ func (s shop) stepOverColleaguesStop(t *testing.T, round int) api.HitKind {
 		return len(hits) == 2*round
 	})
 	his, why := hits[len(hits)-1], "let go"
-	if his.Kind == api.HitCapture && waited >= 2*time.Millisecond { // a step that waits so long runs the fleet, and then takes in no stop
+	if his.Missed && waited >= 2*time.Millisecond { // a step that waits so long runs the fleet, and then takes in no stop
 		why = "the fleet was running for a step"
 	}
 	bob.shows(his.ID, why)

@@ -43,7 +43,7 @@ func TestAStepDoesNotUseUpAnotherUsersBreakpoint(t *testing.T) {
 	bob := b.Invite("bob", api.RoleDebug)
 	bob.Do("break", "second", busyLine, "--times", "1")
 	b.Admin.Do("next")
-	awaitHit(bob, func(hit api.Hit) bool { return hit.Owner == "bob" && hit.LetGo && hit.Note != "" })
+	awaitHit(bob, func(hit api.Hit) bool { return hit.Owner == "bob" && hit.LetGo && hit.Note != "" && hit.Kept })
 	b.Admin.Do("continue")
 	if hit := bob.Wait(); hit.Owner != "bob" {
 		t.Fatalf("the fleet stopped at %+v", hit)
@@ -81,6 +81,8 @@ func TestAQueuedStopThatAStepLetsGoComesAgain(t *testing.T) {
 	if !strings.Contains(missed.Note, "a step of "+first) {
 		t.Errorf("the note is %q", missed.Note)
 	}
+	awaitHit(users[second], func(hit api.Hit) bool { return hit.ID == missed.ID && hit.Kept })
+	users[second].Do("next", "--hit", missed.ID)
 	users[first].Do("continue")
 	if hit := users[second].Wait(); hit.Owner != second || hit.ID == missed.ID {
 		t.Errorf("the fleet stopped at %+v", hit)

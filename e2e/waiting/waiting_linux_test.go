@@ -186,7 +186,9 @@ func TestARequestIsServedAndKeptIfStopsCannotBeHad(t *testing.T) {
 		hits = rig.Ask[api.HitList](r.ada, "hits").Hits
 		return len(hits) > 1
 	})
-	isExplained := func(hit api.Hit) bool { return hit.Kind == api.HitSnapshot && hit.Missed && hit.LetGo && hit.Note != "" }
+	isExplained := func(hit api.Hit) bool {
+		return hit.Kind == api.HitSnapshot && hit.Missed && hit.LetGo && hit.Note != ""
+	}
 	if len(hits) != 2 || !isExplained(hits[0]) && hits[0].Kind != api.HitStop || !isExplained(hits[1]) {
 		t.Errorf("the hits are %+v", hits)
 	}

@@ -31,6 +31,8 @@ type FleetState struct {
 	Notice string `json:"notice,omitempty"`
 	// NoticeIsOfStep says that Notice is why a step failed, which may name a place in any group's code.
 	NoticeIsOfStep bool `json:"-"`
+	// LagWarning, while the fleet is paused, says what its lag behind real time is about to cause.
+	LagWarning string `json:"lag_warning,omitempty"`
 	// Yielded is the id of the last stop that was kept as a snapshot because its user was idle while others waited.
 	Yielded string `json:"yielded,omitempty"`
 	// Kept, in the reply to a Continue that keeps its stop, is the hit of the snapshot.

@@ -280,6 +280,7 @@ func (c *coordinator) keepHouse(ctx context.Context, chores func(context.Context
 func (c *coordinator) endWhatIsDue(ctx context.Context) {
 	c.pauses.ExpireHolds(ctx)
 	c.pauses.ExpireSessions(ctx)
+	c.pauses.WatchLag(ctx)
 	c.breakpoints.ExpireBreakpoints()
 }
 

@@ -119,6 +119,7 @@ func (c *coordinator) wire() {
 	c.pauses = &pauses.Service{
 		Ctx: c.ctx, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor,
 		Windows: c.windows, Reach: c.reach, Stacks: c.stacks, Breakpoints: c.breakpoints, Steps: c.steps, IdleLimit: cmp.Or(c.member.config.IdleLimit, defaultIdleLimit),
+		MaxLag: c.member.config.MaxLag,
 	}
 	c.taking = &taking.Service{
 		Ctx: c.ctx, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs, Audit: c.audit,

@@ -38,6 +38,21 @@ func stepSize(tolerance int64) int64 { return min(repayStep, tolerance/5) }
 // lag is how far the hosts' wall clocks are behind real time, at a fleet time.
 func (c *Coordinator) lag(fleet int64) int64 { return c.cfg.Wall() - fleet - c.grant.Repaid }
 
+// repayEngaged lets an engaged clock gain by rate, if its rounds are quick enough for that. The ceiling keeps clocks together at any rate.
+// So a stop that waits on a small fleet, which is always ready for it, keeps no lag from being repaid.
+func (c *Coordinator) repayEngaged() {
+	lag, r := c.lag(c.grant.Fleet), &c.repayment
+	catchUp := lag >= millisecond && (c.catchUp || c.cfg.Repayment == ByRate && lag > repayFrom && !r.declined)
+	r.active = c.cfg.Repayment == ByWallSteps && lag >= millisecond && (r.active || lag > repayFrom)
+	if catchUp != c.catchUp {
+		c.catchUp = catchUp
+		c.version++
+	}
+	if (catchUp || r.active) && c.pace.rate >= 1 && !c.isRoundLimiting() && !c.hasPromises() {
+		c.grant.Rate = catchUpRate
+	}
+}
+
 // repay runs only while the horizon is lifted. Under the horizon, clocks may already differ by the whole tolerance.
 func (c *Coordinator) repay(now int64) {
 	g, step := &c.grant, stepSize(c.cfg.Tolerance)

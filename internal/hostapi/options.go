@@ -24,7 +24,7 @@ func CheckOptions(spec api.BreakpointSpec) error {
 		return rpc.Errorf(rpc.Invalid, "a capture's size is from %d KiB to %d MiB for each process", image.MinSize>>10, image.MaxSize>>20)
 	case spec.Pause && !spec.Keeps():
 		return rpc.Errorf(rpc.Invalid, "--pause is for a snapshot; add --snapshot")
-	case spec.AlwaysReady && (spec.Capture || spec.Log != ""):
+	case spec.AlwaysReady && (spec.Capture || spec.Log != "" && !spec.Numbered): // a client may turn a stop into a logpoint, and back
 		return rpc.Errorf(rpc.Invalid, "--always-ready is for a breakpoint that stops the fleet, which a capture or a logpoint never does")
 	case spec.Keeps() && (spec.Capture || spec.Log != ""):
 		return rpc.Errorf(rpc.Invalid, "a breakpoint either takes snapshots, captures or logs; set two for both")

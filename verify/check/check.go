@@ -131,6 +131,7 @@ var checks = []promise{
 	{"hits", true, (*run).checkHits},
 	{"hit-count", true, (*run).checkHitCounts},
 	{"times", true, (*run).checkTimes},
+	{"windows", true, (*run).checkWindows},
 	{"unread", true, (*run).checkUnread},
 	{"armed", true, (*run).checkArmed},
 	{"hits-kept", true, (*run).checkHitsKept},

@@ -23,7 +23,7 @@ func (r *run) checkTimes(f *finding) {
 	for _, hit := range r.releases() {
 		if storing, isLost := lostHits[hit.ID]; isLost {
 			lost[hit.Breakpoint] = append(lost[hit.Breakpoint], storing)
-		} else if !r.gaveWay(hit) {
+		} else if !r.gaveWay(hit) && !r.isMissedStop(hit) {
 			f.violate(hit.from, "hit %s of breakpoint %d was let go, with no failure and nothing to give way to: %s", hit.ID, hit.Breakpoint, hit.Note)
 		}
 	}

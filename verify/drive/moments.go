@@ -94,7 +94,7 @@ func (*take) inStore() record.Watch { return record.Watch{Group: layout.Store, M
 
 // stopAt returns a stop of a new breakpoint, or nil.
 func (t *take) stopAt(w record.Watch) *record.Hit {
-	id, ok := t.stopper.watch(w)
+	id, ok := t.stopper.watch(w, "--always-ready") // a moment must not depend on what is left of the stopper's budget
 	if !ok {
 		return nil
 	}

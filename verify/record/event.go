@@ -169,6 +169,7 @@ type Reply struct {
 	Value       string       `json:"value,omitempty"`
 	Breakpoints []Breakpoint `json:"breakpoints,omitempty"`
 	Kept        *Hit         `json:"kept,omitempty"`
+	Warning     string       `json:"warning,omitempty"`
 	Unreached   []string     `json:"unreached,omitempty"` // the hosts that are not known to have a new breakpoint
 	Notice      string       `json:"notice,omitempty"`
 	Costs       []Cost       `json:"costs,omitempty"`
@@ -233,6 +234,7 @@ type Hit struct {
 	Kept       bool   `json:"kept,omitempty"`
 	Storing    bool   `json:"storing,omitempty"`
 	LetGo      bool   `json:"let_go,omitempty"` // it does not count toward --times
+	Missed     bool   `json:"missed,omitempty"` // it should have stopped the fleet
 }
 
 // Frame is a frame or a gap of `lull stack`.

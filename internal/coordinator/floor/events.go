@@ -42,6 +42,7 @@ type Hit struct {
 	RanAlone bool
 	// steppedFrom is as in api.FleetState.
 	steppedFrom string
+	isKept      bool // see keepQueued
 
 	moves uint64 // the machine's, when it came
 }
@@ -173,6 +174,8 @@ type (
 		pacer.Status
 		StopsOff string
 	}
+	// Lagging has what those who hold the fleet should know of its lag, or is empty.
+	Lagging struct{ Warning string }
 	// Endangered ends a pause that would harm a service if it went on, and keeps its stop.
 	Endangered struct {
 		Pause uint32
@@ -260,9 +263,9 @@ type (
 	}
 	// LetGo says that a queued hit's thread goes on without its turn.
 	LetGo struct {
-		Hit     *Hit
-		Why     string
-		ForStep bool // so it does not use up its breakpoint
+		Hit           *Hit
+		Why           string
+		SpendsNothing bool // it does not use up its breakpoint
 	}
 	// Granted names the pause that a hold, hit or arrival is in.
 	Granted struct {

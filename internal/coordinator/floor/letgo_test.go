@@ -16,7 +16,7 @@ func TestAStepLetsGoTheColleaguesStopThatItTakesIn(t *testing.T) {
 		}
 		if !slices.ContainsFunc(s.effects, func(effect Effect) bool {
 			e, isLetGo := effect.(LetGo)
-			return isLetGo && e.Hit.ID == "bob1" && e.ForStep
+			return isLetGo && e.Hit.ID == "bob1" && e.SpendsNothing
 		}) {
 			t.Errorf("%q ends with %+v", commands, s.effects)
 		}

@@ -40,7 +40,8 @@ type Machine struct {
 	lastJob    uint64
 	step       *step // a user's, or nil
 	notice     string
-	stepNotice string   // the last notice of a failed step
+	stepNotice string // the last notice of a failed step
+	lagWarning string
 	yielded    string   // the last hit whose stop was kept because its user was idle
 	refused    []string // the users who were refused something in this pause, because another held it
 	version    uint64
@@ -77,7 +78,7 @@ func (m *Machine) State() api.FleetState {
 		state.Stopping = m.current != nil || len(m.queue) > 0
 		return state
 	}
-	state.State, state.Queued = api.Paused, len(m.queue)
+	state.State, state.Queued, state.LagWarning = api.Paused, len(m.queue), m.lagWarning
 	if m.current != nil {
 		state.Hit, state.SteppedFrom = new(m.current.Hit), m.current.steppedFrom
 	}
@@ -155,6 +156,8 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.expireHolds(e)
 	case Clock:
 		m.follow(e)
+	case Lagging:
+		m.warnOfLag(e.Warning)
 	case Endangered:
 		m.endHarmfulPause(e)
 	case Stranded:
@@ -209,9 +212,9 @@ func (m *Machine) holdOf(user string) int {
 }
 
 // letGo empties the queue, and tells of each hit in it.
-func (m *Machine) letGo(why string, forStep bool) {
+func (m *Machine) letGo(why string, spendsNothing bool) {
 	for _, hit := range m.queue {
-		m.emit(LetGo{hit, why, forStep})
+		m.emit(LetGo{hit, why, spendsNothing})
 	}
 	m.dequeue(func(*Hit) bool { return true })
 }
@@ -222,7 +225,7 @@ func (m *Machine) Queues(breakpoint int) bool {
 }
 
 func (m *Machine) clear() {
-	m.letGo("the pause ended", false)
+	m.letGo("the pause ended", true)
 	m.pause, m.stopped, m.holds, m.current = 0, false, nil, nil
 	m.refused, m.lastRun = nil, m.stop
 	m.moves++
@@ -524,11 +527,18 @@ func (m *Machine) drop(match func(hold) bool, why string, rescue time.Duration) 
 	m.release(match, "the hold ended: "+why)
 }
 
+func (m *Machine) warnOfLag(warning string) {
+	if warning != m.lagWarning {
+		m.lagWarning = warning
+		m.version++
+	}
+}
+
 func (m *Machine) endHarmfulPause(e Endangered) {
 	if e.Pause != m.pause {
 		return
 	}
-	m.letGo(e.Why, false)
+	m.letGo(e.Why, true)
 	m.endSteps(e.Why)
 	m.drop(func(hold) bool { return true }, e.Why, partingLimit)
 }

@@ -146,10 +146,27 @@ func (m *Machine) renewRecordedStep(id uint64) {
 
 // runForStep ends a user's pause for her step, if that needs the fleet and nothing else needs the pause.
 func (m *Machine) runForStep() {
-	if s := m.step; s != nil && s.needsFleet && !s.running && !m.jobsKeepPause() {
+	s := m.step
+	if s == nil || !s.needsFleet || s.running {
+		return
+	}
+	if m.keepQueued(s.from.Owner); !m.jobsKeepPause() {
 		s.running = true
 		m.letGo("the fleet ran for a step of "+s.from.Owner+"'s", true)
 		m.resume()
+	}
+}
+
+// keepQueued keeps as a snapshot the first queued hit of each breakpoint, before a user's step lets them all go.
+// That user's own are left out, or each step on a busy line would leave a snapshot.
+func (m *Machine) keepQueued(stepper string) {
+	seen := map[int]bool{}
+	for _, hit := range m.queue {
+		if !seen[hit.Breakpoint] && hit.Owner != stepper && !hit.isKept {
+			hit.isKept = true
+			m.beginJob(api.JobRescue, Holder{User: hit.Owner}, hit, partingLimit)
+		}
+		seen[hit.Breakpoint] = true
 	}
 }
 

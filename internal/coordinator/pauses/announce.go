@@ -8,6 +8,7 @@ import (
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/stacks"
+	"lull.example/lull/internal/coordinator/windows"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -24,6 +25,10 @@ func (c *Service) Announce(ctx context.Context, request hostapi.Announcement) (h
 			ruling.Note, ruling.LetGo = hostapi.BudgetNote, true
 			return ruling, nil
 		}
+	}
+	if c.MaxLag > 0 && c.Windows.Readiness().LagIsCapped { // the horizon has yet to lift
+		ruling.Note, ruling.LetGo, ruling.Missed = windows.CappedNote(c.MaxLag), true, true
+		return ruling, nil
 	}
 	ruling.Pause, err = c.stopFor(link.Name, intent, request)
 	if err != nil {
@@ -69,7 +74,7 @@ func (c *Service) stopFor(host string, intent hostapi.Intent, request hostapi.An
 // LetGo notes in the list of hits that a stop has had no turn. It does not wait.
 func (c *Service) LetGo(e floor.LetGo) {
 	hit := e.Hit.Hit
-	hit.LetGo, hit.Note = e.ForStep, "it was let go before its turn, because "+e.Why
+	hit.LetGo, hit.Note = e.SpendsNothing, "it was let go before its turn, because "+e.Why
 	c.Hits.KeepSoon(hit.Host, hostapi.HitRecord{Hit: hit, MissedTurn: true}, func(error) {}) // the database reports its own trouble
 }
 

@@ -46,6 +46,8 @@ type Service struct {
 
 	// IdleLimit is how long a user who does nothing may keep others waiting.
 	IdleLimit time.Duration
+	// MaxLag, if it is not zero, is the lag at which a pause ends.
+	MaxLag time.Duration
 
 	Sessions Sessions
 
@@ -101,6 +103,9 @@ func (c *Service) Pause(ctx context.Context, request api.PauseRequest) (api.Flee
 	if len(request.Reason) > maxReason {
 		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a reason has at most %d bytes", maxReason)
 	}
+	if c.Windows.Readiness().LagIsCapped {
+		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet cannot be paused: %s", windows.CappedNote(c.MaxLag))
+	}
 	defer c.Clock.NeedStops()()
 	if err := c.Clock.AwaitEngaged(ctx); err != nil {
 		return api.FleetState{}, err
@@ -116,7 +121,7 @@ func (c *Service) Pause(ctx context.Context, request api.PauseRequest) (api.Flee
 	if !c.Floor.AwaitStop(ctx, granted.Pause) {
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped: %s", cmp.Or(c.Floor.State().NoticeFor(access.GroupsOf(ctx)), "someone resumed it"))
 	}
-	return c.shown(c.Floor.AwaitStill(ctx)), ctx.Err()
+	return c.withLagAhead(c.shown(c.Floor.AwaitStill(ctx)), request.For), ctx.Err()
 }
 
 func (c *Service) Resume(ctx context.Context, request api.ContinueRequest) (api.FleetState, error) {

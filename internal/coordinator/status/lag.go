@@ -19,10 +19,10 @@ func lagWarning(clock pacer.Status) string {
 		return ""
 	case clock.Repaying:
 		return harm + ", until the lag is repaid"
-	case clock.CatchingUp && clock.Phase == horizon.Free:
+	case clock.CatchingUp && (clock.Phase == horizon.Free || clock.Rate > 1):
 		return harm + ", until the clock has caught up, which takes 25 times the lag; the coordinator's --step-wall-clock is quicker"
 	}
-	return harm + "; lag is repaid only while every host answers, and no breakpoint can stop the fleet"
+	return harm + "; lag is repaid only while every host answers, and the clock is neither paused nor slowed for a stop"
 }
 
 // checkLag is the part of `lull doctor` about the wall clock.

@@ -90,6 +90,7 @@ func dlvCommand() *cobra.Command {
 	cmd.Flags().StringVar(&server.Group, "group", api.AnyGroup, "set breakpoints in this `group`")
 	cmd.Flags().BoolVar(&server.Mine, "mine", false, "fire only for requests that have your Lull-Tag")
 	cmd.Flags().BoolVar(&server.Snapshot, "snapshot", false, "make breakpoints take snapshots, which read like stops and hold nobody")
+	cmd.Flags().BoolVar(&server.AlwaysReady, "always-ready", false, "keep the fleet ready for your stops even where that slows its clock")
 	cmd.Flags().BoolVar(&server.LibraryFrames, "library-frames", false, "list library frames in stacks too")
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)

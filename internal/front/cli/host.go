@@ -42,7 +42,7 @@ type coordinatorOptions struct {
 	stepWallClock               bool
 	tightestTimeout, holdLimit  time.Duration
 	snapshotWait                time.Duration
-	idleLimit                   time.Duration
+	idleLimit, maxLag           time.Duration
 	snapshotDisk                client.ByteSize
 	snapshotLife                time.Duration
 }
@@ -56,6 +56,7 @@ func (o *coordinatorOptions) flags() *pflag.FlagSet {
 	wait, _ := time.ParseDuration(os.Getenv("LULL_SNAPSHOT_WAIT")) // or else the default
 	flags.DurationVar(&o.snapshotWait, "snapshot-wait", max(0, wait), "how long a request may wait for its snapshot while the fleet runs (default: LULL_SNAPSHOT_WAIT, or four fifths of --tightest-timeout)")
 	flags.DurationVar(&o.tightestTimeout, "tightest-timeout", 0, "the shortest timeout in any service, which sets how far clocks may differ (default 100ms)")
+	flags.DurationVar(&o.maxLag, "max-lag", 0, "end a pause, and allow no other, once the fleet is this far behind real time (default: no limit)")
 	flags.BoolVar(&o.stepWallClock, "step-wall-clock", false, "repay the lag of pauses seven times as fast, by small steps of the wall clock, which a program can notice")
 	flags.DurationVar(&o.holdLimit, "hold-limit", 0, "how long a pause lasts unless it is extended (default 15m)")
 	flags.DurationVar(&o.idleLimit, "idle-limit", 0, "how long a pause lasts while its user does nothing and others wait (default 2m)")
@@ -86,7 +87,7 @@ func upCommand() *cobra.Command {
 	cmd.Flags().AddFlagSet(new(coordinatorOptions).flags())
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
-		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tls-cert", "tls-key", "tightest-timeout", "step-wall-clock", "hold-limit", "idle-limit", "snapshot-disk", "snapshot-life", "snapshot-wait", "unreachable-is-gone", "gone-check")}
+		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tls-cert", "tls-key", "tightest-timeout", "step-wall-clock", "hold-limit", "idle-limit", "max-lag", "snapshot-disk", "snapshot-life", "snapshot-wait", "unreachable-is-gone", "gone-check")}
 		if len(args) > 0 {
 			config.Fleet = args[0]
 		}

@@ -57,6 +57,7 @@ func runRestart(_ *cobra.Command, h home.Home, name string) (api.Restarted, erro
 
 func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error {
 	config := coordinator.Config{Home: h, Listen: o.listen, Advertise: o.advertise, TightestTimeout: o.tightestTimeout, SnapshotWait: o.snapshotWait, HoldLimit: o.holdLimit, StepWallClock: o.stepWallClock}
+	config.MaxLag = o.maxLag
 	config.UnreachableIsGone, config.Join, config.IdleLimit = o.unreachableIsGone, o.join, o.idleLimit
 	config.Restore, config.Alone, config.Recover, config.FoundThree = o.restore, o.alone, o.recover, o.foundThree
 	if o.goneCheck != "" {

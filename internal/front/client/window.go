@@ -110,6 +110,12 @@ func (w *Window) tell(reply api.ReadyReply) {
 
 var digits = lazy.Regexp(`[0-9]+[hms]?`)
 
+// IsAskedFor reports whether a hit is the snapshot that its breakpoint was set for, so that a client opens it.
+// One that stands in for a stop is only told of, since its user still waits for that stop.
+func IsAskedFor(hit api.Hit) bool {
+	return hit.Kind == api.HitSnapshot && hit.Breakpoint != 0 && (!hit.Missed || !hit.LetGo)
+}
+
 // Missed passes on the user's hits that should have stopped the fleet and could not, until ctx ends.
 // It begins with the last hit of each of their stops, if that is one.
 func Missed(ctx context.Context, c *rpc.Client, visit func(api.Hit)) error {

@@ -22,6 +22,7 @@ type options struct {
 	Group             string                `json:"group"`
 	Mine              bool                  `json:"mine"`
 	Snapshot          bool                  `json:"snapshot"`
+	AlwaysReady       bool                  `json:"alwaysReady"` // see api.BreakpointSpec
 	Record            int                   `json:"record"`
 	Into              bool                  `json:"into"`
 	Hit               string                `json:"hit"` // to open at once

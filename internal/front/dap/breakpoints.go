@@ -140,6 +140,7 @@ func (a *adapter) withOptions(spec api.BreakpointSpec) api.BreakpointSpec {
 	spec.Group, spec.Mine = a.options.Group, a.options.Mine
 	if spec.Log == "" {
 		spec.Snapshot, spec.Record, spec.Into = a.options.Snapshot, a.options.Record, a.options.Into
+		spec.AlwaysReady = a.options.AlwaysReady
 	}
 	return spec
 }
@@ -180,6 +181,9 @@ func (a *adapter) arm(ctx context.Context, spec api.BreakpointSpec) *breakpoint 
 		b.view.Message = render.Escape(err.Error())
 	} else {
 		a.describe(b, set)
+		if window := render.Window(set); window != "" {
+			a.sayf("%s", window)
+		}
 		// Line is the first build's. It is the editor's too only now, and if the reader says that it chose another.
 		if strings.Contains(set.Warning, fmt.Sprintf("is on line %d,", set.Line)) && !strings.Contains(set.Warning, api.OtherCopy) {
 			b.view.Line = a.toEditor(set.Line)
@@ -195,6 +199,9 @@ func (a *adapter) describe(b *breakpoint, set api.Breakpoint) {
 	problems := render.Problems(set)
 	if set.Pending {
 		problems = append(problems, "pending until a member starts")
+	}
+	if set.OnlyInWindows {
+		problems = append(problems, "it stops the fleet only in a window, which `lull send` or `lull proxy` opens; other hits are snapshots")
 	}
 	if set.Disabled {
 		problems = append(problems, fmt.Sprintf("disabled; `lull enable %d` turns it on", set.ID))
@@ -245,7 +252,7 @@ func (a *adapter) reportHit(ctx context.Context, hit api.Hit) {
 	}
 	if hit.Kind == api.HitSnapshot && hit.Kept {
 		a.sayf("%s %s: snapshot %s. %s", hit.Process, render.Position(hit.File, hit.Line), hit.ID, hit.Note)
-		if hit.Breakpoint != 0 && (a.options.Snapshot || a.options.Record > 0) {
+		if client.IsAskedFor(hit) && (a.options.Snapshot || a.options.Record > 0) {
 			a.waiting = append(a.waiting, hit.ID)
 			a.openWaiting(ctx)
 		}

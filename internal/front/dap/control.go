@@ -49,6 +49,11 @@ func (a *adapter) followFleet(ctx context.Context) {
 	if err != nil {
 		a.sayf("The coordinator was lost, which ends any pause: %v", err)
 	}
+	if a.session.Holds(state) && state.LagWarning != a.lagWarning {
+		if a.lagWarning = state.LagWarning; a.lagWarning != "" {
+			a.sayf("Note: %s.", a.lagWarning)
+		}
+	}
 	switch {
 	case !a.session.Holds(state):
 		a.heldStop = 0

@@ -56,6 +56,7 @@ type adapter struct {
 	stop        *stop                         // nil while the editor takes the fleet to be running
 	heldStop    uint64                        // the last that the editor was shown, while its user holds the fleet. A snapshot may be open in its place.
 	waiting     []string                      // snapshots that it has yet to show
+	lagWarning  string                        // the last that the user was told
 	foreignStop uint64                        // the last stop for someone else that was mentioned
 	stepping    *stepping
 	endListing  func()   // cancels the latest reading of goroutines

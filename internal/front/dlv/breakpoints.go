@@ -159,7 +159,7 @@ func (s *session) arm(ctx context.Context, b *breakpoint, view breakpointView) e
 	spec := b.place
 	spec.Condition, spec.HitCondition, spec.Disabled = view.Cond, view.HitCond, view.Disabled
 	spec.Log, spec.Snapshot = view.message(), s.Snapshot && !view.Tracepoint
-	spec.Numbered, spec.Stays = true, s.Snapshot
+	spec.Numbered, spec.Stays, spec.AlwaysReady = true, s.Snapshot, s.AlwaysReady && !view.Tracepoint
 	if spec.Stops() {
 		s.Log.Findings(client.PauseWarnings(ctx, s.rpc))
 	}

@@ -34,6 +34,8 @@ type Server struct {
 	// Snapshot makes breakpoints hold nobody. It is off because an editor's user expects to step and to set variables.
 	// Turn it on for a fleet that others use. See journal/switches.md.
 	Snapshot bool
+	// AlwaysReady is as in api.BreakpointSpec.
+	AlwaysReady bool
 	// LibraryFrames shows every frame. It is off because libraries make up most of a stack across services.
 	// Turn it on to debug a library. See journal/switches.md.
 	LibraryFrames bool

@@ -17,6 +17,7 @@ type breakInput struct {
 	Condition string `json:"condition,omitempty" jsonschema:"a Go expression that must be true"`
 	Times     int    `json:"times,omitempty" jsonschema:"how many hits it lasts for; by default 1, or 100 for the kind log"`
 	Mine      bool   `json:"mine,omitempty" jsonschema:"fire only for requests sent with the user's Lull-Tag header"`
+	Always    bool   `json:"always_ready,omitempty" jsonschema:"for the kind stop: keep the fleet ready for a request that comes over 10 s later, which may slow everyone; without it such a hit is a snapshot"`
 	Trace     string `json:"trace,omitempty" jsonschema:"fire only for the request with this W3C trace id"`
 	Header    string `json:"header,omitempty" jsonschema:"fire only for requests that entered the fleet with this header, as NAME=VALUE"`
 	Query     string `json:"query,omitempty" jsonschema:"likewise, for a query parameter, as NAME=VALUE"`
@@ -66,7 +67,7 @@ func (a *agent) addBreakpointTools() {
 func (a *agent) setBreakpoint(u use, in breakInput) error {
 	spec := api.BreakpointSpec{Group: in.Group, Location: in.Location, Condition: in.Condition, Times: cmp.Or(in.Times, 1), Mine: in.Mine, Trace: in.Trace}
 	spec.Header, spec.Query, spec.Baggage = api.Pairs(in.Header), api.Pairs(in.Query), api.Pairs(in.Baggage)
-	spec.Rationed = !a.AllowHolds
+	spec.Rationed, spec.AlwaysReady = !a.AllowHolds, in.Always
 	if (in.Kind == "log") != (in.Message != "") {
 		return errors.New("the kind log and a message go together")
 	}

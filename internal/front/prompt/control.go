@@ -34,6 +34,9 @@ func (p *prompt) catchUp(ctx context.Context) {
 		p.errs.Error("The coordinator was lost, which ends any pause: ", err)
 	case err == nil && p.isNews(state):
 		p.arrive(ctx, state)
+	case err == nil && state.LagWarning != p.shown.LagWarning && p.session.Holds(state):
+		p.shown.LagWarning = state.LagWarning
+		p.out.LagWarning(state)
 	}
 }
 
@@ -150,7 +153,7 @@ func (p *prompt) awaitStop(ctx context.Context, forBreakpoints bool) error {
 			}
 		case hit := <-p.session.Hits:
 			switch news := p.tell(hit); {
-			case news && hit.Kind == api.HitSnapshot && hit.Breakpoint != 0:
+			case news && client.IsAskedFor(hit):
 				return p.hit(ctx, hit.ID)
 			case hit.Kind != api.HitLog && hit.Kind != api.HitUndecided && forBreakpoints && p.nothingCanStop(ctx):
 				return nil

@@ -140,7 +140,7 @@ func (p *prompt) read(ctx context.Context, completions <-chan completion) (strin
 		case <-p.session.Rejoined:
 			p.reportLost(ctx)
 		case hit := <-p.session.Hits:
-			if p.tell(hit) && hit.Kind == api.HitSnapshot && hit.Breakpoint != 0 {
+			if p.tell(hit) && client.IsAskedFor(hit) {
 				p.unopened = append(p.unopened, hit.ID)
 			}
 		case c := <-completions:

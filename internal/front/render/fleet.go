@@ -59,6 +59,14 @@ func (p *Printer) State(s api.FleetState) {
 	if s.Notice != "" {
 		p.Warnf("Note: %s", s.Notice)
 	}
+	p.LagWarning(s)
+}
+
+// LagWarning says what the lag of a paused fleet is about to cause.
+func (p *Printer) LagWarning(s api.FleetState) {
+	if s.LagWarning != "" {
+		p.Warnf("Note: %s.", s.LagWarning)
+	}
 }
 
 // Returned says what the function that a step has left gave its caller.

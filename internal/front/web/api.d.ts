@@ -10,19 +10,20 @@ interface Hit {
 }
 interface FleetState {
   version: number; state: "running" | "paused"; stop: number;
-  hit: Hit | null; stepped_from?: string; queued: number; sets?: number; holds?: Hold[]; notice?: string;
+  hit: Hit | null; stepped_from?: string; queued: number; sets?: number; holds?: Hold[]; notice?: string; lag_warning?: string;
 }
+interface Readiness { only_in_windows?: boolean; always?: boolean; windows?: { user: string }[] }
 interface Clock { rate: number; lag_seconds: number; brake?: string; stops_off?: string; learning?: boolean; catching_up?: boolean; repaying?: boolean; lag_warning?: string }
 interface Host { name: string; address: string; silent?: boolean }
 interface Process { name: string; group: string; host: string; pid: number; build?: string; not_go?: boolean; may_exec?: boolean; note?: string; warning?: string }
 interface Status extends FleetState {
-  clock: Clock; disk?: string; gap?: string; costs?: Cost[]; crashed?: Crash[];
+  clock: Clock; readiness?: Readiness; disk?: string; gap?: string; costs?: Cost[]; crashed?: Crash[];
   outside?: { name: string; reason: string }[]; hosts: Host[] | null; processes: Process[] | null;
 }
 interface HostStop { host: string; stop_ms: number; offset_ms: number }
 interface Breakpoint {
   id: number; group: string; location: string; file?: string; line?: number; owner: string;
-  condition?: string; capture?: boolean; snapshot?: boolean; record?: number; log?: string; mine?: boolean; trace?: string; disabled?: boolean; idle?: boolean;
+  condition?: string; capture?: boolean; snapshot?: boolean; record?: number; log?: string; mine?: boolean; trace?: string; disabled?: boolean; idle?: boolean; only_in_windows?: boolean; always_ready?: boolean;
   armed: number; pending?: boolean; hits: number; skipped?: number; undecided?: number; faults?: { reason: string; passes: number; members?: number }[];
   header?: string; query?: string; baggage?: string;
   hit_condition?: string; unarmed?: { process: string; reason: string }[]; unreached?: string[]; warning?: string;

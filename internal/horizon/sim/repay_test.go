@@ -37,7 +37,22 @@ func TestLagIsRepaidByTheWallClockAlone(t *testing.T) {
 	}
 }
 
-func TestNothingIsRepaidWhileStopsAreWanted(t *testing.T) {
+func TestAQuickFleetRepaysWhileItIsEngaged(t *testing.T) {
+	t.Parallel()
+	for _, way := range []horizon.Repayment{horizon.ByRate, horizon.ByWallSteps} {
+		for _, op := range []Op{Crash, Stall, Isolate} {
+			script := fleet(7, delayed(ms/4), 85*sec, Step{At: 5 * sec, Op: Pause}, Step{At: 40 * sec, Op: Resume}, Step{At: 56 * sec, Op: op, Host: int(way) - 1, For: 5 * sec})
+			script.Repayment = way
+			r := clean(t, script)
+			if got := r.Rate(45, 55); got < 1.039 || got > 1.041 || !r.Status.Engaged {
+				t.Errorf("the rate is %.3f, and the status %+v", got, r.Status)
+			}
+			atMost(t, "skew of wall clocks", r.WorstWallSkew, 15*ms)
+		}
+	}
+}
+
+func TestTheWallClockTakesNoStepWhileStopsAreWanted(t *testing.T) {
 	t.Parallel()
 	r := clean(t, lagging(70*sec, Step{At: 55 * sec, Op: Arm}))
 	if !r.Status.Engaged || r.Status.Lag < 30*sec || r.Status.Lag > 34*sec {

@@ -55,6 +55,8 @@ function where(b) {
     [b.condition && `if ${b.condition}`, b.hit_condition && `hit count ${b.hit_condition}`, b.log].map((option) => option && el("code", "aside", option)),
     picks.map((pick) => b[pick] && el("code", "aside", `${pick} ${b[pick]}`)),
     warningsOf(b),
+    b.only_in_windows && el("span", "aside", "stops only in a window"),
+    b.always_ready && el("span", "aside", "always ready"),
     b.mine && el("span", "aside", "its owner's requests only"),
     b.trace && el("span", "aside", `trace ${b.trace} only`),
   ];

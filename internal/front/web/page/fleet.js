@@ -79,14 +79,23 @@ const figure = (value, label) => el("div", "figure", el("b", "", value), el("spa
 /** @param {number} n @param {string} noun */
 const tally = (n, noun) => figure(n.toLocaleString("en"), plural(n, noun));
 
+/** @param {Readiness} readiness */
+function whenReady({ always, windows = [] }) {
+  if (always) {
+    return "always, because a breakpoint has --always-ready";
+  }
+  return windows.length > 0 ? `in the windows of ${windows.slice(0, 8).map(({ user }) => user).join(", ")}` : "only in a window, and none is open. `lull send` opens one";
+}
+
 /** @param {Status} status */
-export const summary = ({ processes, hosts, clock, state, outside, disk, gap, crashed = [] }) => el("div", { id: "summary" },
+export const summary = ({ processes, hosts, clock, readiness, lag_warning: lagAhead, state, outside, disk, gap, crashed = [] }) => el("div", { id: "summary" },
   tally(processes?.length ?? 0, "process"),
   tally(new Set(processes?.map(({ group }) => group)).size, "group"),
   tally(hosts?.length ?? 0, "host"),
   !clock.learning && figure(duration(clock.lag_seconds), clock.catching_up || clock.repaying ? "behind real time, catching up" : "behind real time"),
   state === "running" && !clock.learning && figure(`${Number(clock.rate.toPrecision(3))}×`, "clock rate"),
-  [clock.lag_warning, disk && `the coordinator ${disk}`, gap].map((text) => text && el("p", "warning", `Note: ${text}.`)),
+  readiness?.only_in_windows && el("p", "faint", `Ready for stops: ${whenReady(readiness)}.`),
+  [lagAhead, clock.lag_warning, disk && `the coordinator ${disk}`, gap].map((text) => text && el("p", "warning", `Note: ${text}.`)),
   crashed.slice(0, listedCrashes).map(({ process, host, how, time }) => el("p", "warning", `${process} on ${host} ${how}, at ${clockTime(time)}.`)),
   clock.stops_off && el("p", "warning", `Stops are off: ${clock.stops_off}`),
   outside && el("p", "warning", `Outside the fleet: ${outside.slice(0, 8).map(({ name }) => name).join(", ")}. \`lull status\` lists them all, and says why.`));
