@@ -166,6 +166,23 @@ var forgeries = map[string]map[string]forgery{
 			return hits
 		}),
 	},
+	"windows": {
+		"stops that are captured in silence": stops(func(hit *record.Hit) { hit.Kind, hit.Note = "capture", "" }),
+		"missed hits that use up their stop": stops(func(hit *record.Hit) { hit.Kind, hit.Note, hit.Missed, hit.LetGo = "snapshot", "a note", true, false }),
+		"hits that miss the fleet in its window": func(events []record.Event) []record.Event {
+			events = slices.DeleteFunc(events, func(e record.Event) bool { return e.Fault != nil })
+			for _, e := range events {
+				if e.Listing != nil {
+					for i := range e.Listing.Rest {
+						if hit := &e.Listing.Rest[i]; hit.Kind == "stop" {
+							hit.Kind, hit.Note, hit.Missed, hit.LetGo = "snapshot", "no window was open", true, true
+						}
+					}
+				}
+			}
+			return events
+		},
+	},
 	"armed": {
 		"unarmed starters": lastHits(func(hits []record.Hit) []record.Hit {
 			return slices.DeleteFunc(hits, func(h record.Hit) bool { return strings.HasPrefix(h.Process, layout.Late) })
@@ -346,6 +363,17 @@ func commands(change func(*record.Command)) forgery {
 }
 
 // lastHits changes the last answer of `lull hits`.
+func stops(change func(*record.Hit)) forgery {
+	return lastHits(func(hits []record.Hit) []record.Hit {
+		for i := range hits {
+			if hits[i].Kind == "stop" {
+				change(&hits[i])
+			}
+		}
+		return hits
+	})
+}
+
 func lastHits(change func([]record.Hit) []record.Hit) forgery {
 	return func(events []record.Event) []record.Event {
 		var hits []record.Hit
