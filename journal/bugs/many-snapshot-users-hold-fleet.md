@@ -5,4 +5,4 @@
 - **Cause:** Each user had a tenth of the time.
 - **Fix:** They have one tenth between them, after a burst of 2 s. A pause is charged to its user times the number of users who have yet to repay, so a busy one cannot take a quiet one's part.
 - **Cost:** With several such users at work, more of their hits are captures.
-- **Test:** `TestManyRationedUsersGetOneShareBetweenThem`, `TestABusyRationedUserLeavesRoomForAColleague`.
+- **Test:** `TestManyUsersGetOneShareBetweenThem`, `TestABusyUserLeavesRoomForAColleague`.

@@ -1,0 +1,46 @@
+# Windows, and the fleet's one budget
+
+## The problem
+
+A stop could come at any moment, so a waiting breakpoint kept the horizon engaged for up to four hours. That held the clock at 0.56 on 64 machines, 0.37 on 1,000, and 0.07 with a host 80 ms away.
+No protocol can do much better: the simulator's rooflines for a certain stop within 15 ms are 0.88, 0.57 and 0.19. No lag was repaid meanwhile, and a hit that could not stop the fleet was a capture that used up `--times`.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Engage when a tagged request enters the fleet, and hold it there | Tried in an earlier release. Its sender's deadline runs out. |
+| Stop with no horizon, and give up unless all hosts answer within 26 ms | In the simulator 86% of hits stopped 56 hosts, and none stopped 250. It also gives up the 15 ms. |
+| A wider tolerance for all but the consensus hosts | 0.89 at 56 hosts and 0.48 with far ones, and a misnamed group can hold an election |
+| The request waits outside the fleet, while its client has the horizon engaged | Chosen. [The manual](../docs/windows.md) has the rules. |
+
+## Knowing whether a fleet is cheap
+
+| Way | Verdict |
+|---|---|
+| Probe it now and then | Not built. On a far fleet each probe costs 4 s. |
+| Work it out from round trips | Not built. It misses busy hosts, which cost 56 simulated machines more than their network does. |
+| Count hosts | Not built. Two hosts can be far apart. |
+| Measure the seconds that are engaged anyway, and store the verdict | Chosen. The first `break` gives ten of them. |
+
+- The worst three seconds of thirty are left out, since one restarted agent holds the clock for up to 2.6 s.
+- A fleet returns to cheap after seven good seconds, and that doubles each time. With 0 and 10% of loss in random stretches, the verdict settles on windows.
+- **A laptop is an exception.** A full machine's clock runs at half rate while it is engaged, so by the measure alone a build in another terminal would turn the next stop into a snapshot.
+  A second therefore counts as free on up to eight agents that share a kernel, if its quickest round was under 9 ms. Such a fleet can stay at 0.5 while a stop waits, as it did before.
+
+## The budget
+
+The floor had a hand-written ration for pausing snapshots: a tenth of the time, for some roles, with a guess of 100 ms for each resume. `coordinator/budget` replaces it, on `x/time/rate`.
+Work is admitted while there is a balance, and then charged the growth of the clock's lag. So a window is never cut short, and nothing is guessed.
+
+- **Bursts.** One window costs a far fleet about 13 s. A burst under 30 s would refuse the `lull send` that follows a `break` and one missed hit. Pauses have a second, small burst, or twenty users could stand the fleet for 45 s.
+- **Equal shares.** Each user's rate is 4% over the number who owe something. That alone lets the quickest asker empty the fleet's account, so the more a user owes, the more of it they must leave.
+- A new leader forgets who owes what. Storing it would cost a write each second, to bound one burst for each election.
+
+## Missed hits
+
+The stub already parks a thread that cannot hold the clock. The agent now gives it the forks of a snapshot, so a stop's thread waits up to 40 ms for its agent where it waited 4.
+Nothing uses up such a breakpoint, so a busy line would take snapshots without end: an earlier attempt had 1,455 in 36 s. Each host allows four, and then one every 10 s.
+
+**A wrong guess:** that `lull send` should give up whenever `status` says that stops are off. Just after a window, a far host's clock is being aligned for a moment, and the first test's request was sent with no window.
+It now waits up to 15 s for that, and 3 s for a silent host.
