@@ -52,7 +52,10 @@ func TestARequestIsTaggedAndOtherwiseAsItWasSent(t *testing.T) {
 	put := func() string {
 		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPut, "http://"+address+"/a%2Fb?x=1;y=%zz", strings.NewReader("body")))
 		request.Header = http.Header{"Lull-Tag": {"bob"}, "X-Forwarded-For": {"192.0.2.1"}}
-		response := must.Get(client.Do(request))
+		response, err := client.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		return fmt.Sprint(response.StatusCode, " ", string(must.Get(io.ReadAll(response.Body))))
 	}
