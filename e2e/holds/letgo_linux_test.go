@@ -81,14 +81,33 @@ func TestAQueuedStopThatAStepLetsGoComesAgain(t *testing.T) {
 	if !strings.Contains(missed.Note, "a step of "+first) {
 		t.Errorf("the note is %q", missed.Note)
 	}
-	awaitHit(users[second], func(hit api.Hit) bool { return hit.ID == missed.ID && hit.Kept })
-	users[second].Do("next", "--hit", missed.ID)
 	users[first].Do("continue")
 	if hit := users[second].Wait(); hit.Owner != second || hit.ID == missed.ID {
 		t.Errorf("the fleet stopped at %+v", hit)
 	}
 	users[second].Do("continue")
 	rig.Until(t, "both have had their hits", func() bool { return len(breakpointsOf(b.Admin)) == 0 })
+}
+
+func TestAQueuedStopThatAStepLetsGoIsKeptAsASnapshot(t *testing.T) {
+	b, _, _ := startRests(t)
+	users := map[string]rig.User{}
+	for _, name := range []string{"first", "second"} {
+		users[name] = b.Invite(name, api.RoleDebug)
+		users[name].Do("break", name, busyLine)
+	}
+	var shown *api.Hit
+	rig.Until(t, "hits of both hosts meet in one pause", func() bool {
+		b.Admin.Do("continue")
+		shown = b.Admin.Wait()
+		return b.status().Queued == 1
+	})
+	users[shown.Owner].Do("next")
+	other := users[map[string]string{"first": "second", "second": "first"}[shown.Owner]]
+	kept := awaitHit(other, func(hit api.Hit) bool {
+		return hit.Owner != shown.Owner && hit.Kind == api.HitStop && hit.LetGo && hit.Kept
+	})
+	other.Do("next", "--hit", kept.ID)
 }
 
 func TestAUserWhoHasLeftHoldsTheFleetOnce(t *testing.T) {

@@ -150,7 +150,7 @@ func (m *Machine) runForStep() {
 	if s == nil || !s.needsFleet || s.running {
 		return
 	}
-	if m.keepQueued(s.from.Owner); !m.jobsKeepPause() {
+	if m.keepQueued(s.from); !m.jobsKeepPause() {
 		s.running = true
 		m.letGo("the fleet ran for a step of "+s.from.Owner+"'s", true)
 		m.resume()
@@ -159,10 +159,11 @@ func (m *Machine) runForStep() {
 
 // keepQueued keeps as a snapshot the first queued hit of each breakpoint, before a user's step lets them all go.
 // That user's own are left out, or each step on a busy line would leave a snapshot.
-func (m *Machine) keepQueued(stepper string) {
+func (m *Machine) keepQueued(from *Hit) {
 	seen := map[int]bool{}
 	for _, hit := range m.queue {
-		if !seen[hit.Breakpoint] && hit.Owner != stepper && !hit.isKept {
+		hasMoved := hit.At.Incarnation == from.At.Incarnation && hit.Goroutine == from.Goroutine
+		if !seen[hit.Breakpoint] && hit.Owner != from.Owner && !hasMoved && !hit.isKept {
 			hit.isKept = true
 			m.beginJob(api.JobRescue, Holder{User: hit.Owner}, hit, partingLimit)
 		}
