@@ -93,6 +93,8 @@ If no word has come shortly before the pause would lapse, the leader keeps the s
 
 ### When the leader is lost
 
+[Inherited pauses](inherited-pauses.md) have replaced this.
+
 | Way to keep its stop | Verdict |
 |---|---|
 | Copy every stop that lasts a few seconds, in case | Rejected. It would put every stopped process's memory on three disks, unasked. |

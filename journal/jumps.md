@@ -58,3 +58,21 @@ No service noticed anything in the 108 runs. The extra pauses came 0.3 to 0.9 s 
 One profile of each commit had lull's daemons at 3.4 to 3.5 s of CPU time in 1.2 s, mostly for sending, storing and loading builds. For about half a second, that leaves under one core idle.
 
 The newer commit does look worse, but these runs vary too much to prove it. The guess that [more grants in a slowed fleet](bugs/slowed-fleet-passes-tolerance.md) are the cause was not borne out. Nothing was changed.
+
+## The crawl
+
+When a grant was late, every clock stopped dead at its ceiling and every reader of it blocked. A wait of under 40 ms got no ramp, so 600 processes woke together on a clock at full rate, and the last to get a core saw a jump of up to 24 ms.
+Those were the pauses that nobody had asked for.
+
+A clock now takes the last 0.25 ms under its ceiling at 1/512 of the rate, which lasts 128 ms. Services run on meanwhile, so nothing piles up. A longer wait counts as a stall, and has a ramp. The curve is nowhere higher than before, so the bound on skew is untouched.
+
+A prototype was measured at 600 processes on a machine that its host often took cores from, three runs each:
+
+| | Largest jump, ms | Unasked pauses | CPU seconds stolen |
+|---|---|---|---|
+| Before | 32.1, 4.1, 18.9 | 8, 0, 1 | 69, 0, 0 |
+| With the crawl | 11.3, 10.4, 5.4 | 0, 3, 0 | 110, 133, 27 |
+
+So it removes one harm, and does not reach 5 ms alone. What is left began before the hit: a process was already waiting for a core. With no lull at all, some process was over 5 ms late at 2.5 to 42% of all moments on those machines.
+
+**Settling** was tried with it, and left out. A stop would freeze each process only once none of its threads was runnable, which gave jumps of 0.1 to 0.4 ms. But the process has the same wait, only just before the pause, and the stop takes 10 ms longer.

@@ -128,6 +128,7 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 	}
 	defer c.clock.Close()
 	c.wire()
+	c.pauses.Inherit(db)
 	err = c.recovery.Open()
 	if err != nil {
 		return err
@@ -158,7 +159,7 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 	background.Go(func() { c.keepHouse(running, c.recovery.Import) })
 	background.Go(func() { c.keepHouse(running, c.recovery.KeepBlobs) })
 	background.Go(func() { c.keepHouse(running, c.handOverIfCramped) })
-	background.Go(func() { c.pauses.GuardStops(ctx, db) })
+	background.Go(func() { c.pauses.GuardPauses(ctx, term.IsAlone()) })
 	background.Go(func() { c.briefReaders(running) })
 	background.Go(func() { c.readers.PrepareAhead(running) })
 	if config.Reader != nil {
@@ -168,11 +169,11 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 		hasNextTerm := term.Ctx.Err() != nil
 		if !hasNextTerm && !term.IsAlone() { // the fleet goes on, and so do its users
 			hasNextTerm = true
-			c.pauses.KeepStopForShutdown(db)
 			c.taking.Drain(ctx)
+			c.pauses.StoreHolds()
 		}
 		end()
-		if shown, _ := c.floor.Hits(); shown == nil || !hasNextTerm { // or else the next term keeps that stop
+		if len(c.floor.Legacy().Holds) == 0 || !hasNextTerm { // or else the next term inherits the pause
 			c.pauses.ResumeForShutdown()
 		}
 		stop()
@@ -251,6 +252,7 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated
 		Revoked:          c.admin.CutOff,
 		HostsChanged:     func() { c.clock.UpdateDemand(0) },
 		Recovered: func() { // their prompts and editors have yet to call this coordinator
+			c.pauses.AwaitInheritance()
 			for _, intent := range c.orders.Get().Intents.ByID {
 				c.pauses.Sessions.Touch(access.HolderOf(intent))
 			}

@@ -53,6 +53,11 @@ func (f *fleet) StartCoordinator(daemon sim.Daemon, core *horizon.Coordinator) f
 		stepHosts: map[uint64][]int{}, sessions: map[int]*session{}, jobs: map[uint64]*job{}, revoked: map[string]bool{}, away: map[string]bool{},
 	}
 	f.coordinator = c
+	if len(f.legacy.Holds) > 0 {
+		c.tell(floor.Inherit{Legacy: f.legacy, Reading: func(hit api.Hit, _ hostapi.Start) any { return f.threadOf(hit.ID) }})
+		core.Attend(f.legacy.Pause)
+		c.later(0, c.settleInheritance)
+	}
 	c.later(0, c.keepHouse)
 	return func() {
 		for core.Version() != c.version {
@@ -64,6 +69,27 @@ func (f *fleet) StartCoordinator(daemon sim.Daemon, core *horizon.Coordinator) f
 }
 
 func (c *coordinator) later(d time.Duration, run func()) { c.After(d, func() { c.Do(run) }) }
+
+// settleInheritance is as in package pauses, for one of three coordinators.
+func (c *coordinator) settleInheritance() {
+	status := c.core.Status()
+	if status.MayInherit {
+		c.later(5*time.Millisecond, c.settleInheritance)
+		return
+	}
+	c.tell(floor.Clock{Status: status})
+	if status.Inherited == 0 {
+		return
+	}
+	c.count("a pause is inherited")
+	var departed []hostapi.Start
+	for _, t := range c.threads {
+		if !t.parked {
+			departed = append(departed, t.at)
+		}
+	}
+	c.tell(floor.Departed{Threads: departed})
+}
 
 func (c *coordinator) keepHouse() {
 	c.tell(floor.Expire{Before: c.time(), Why: "its time ran out"})
@@ -111,6 +137,8 @@ func (c *coordinator) tell(event floor.Event) (o outcome) {
 		}
 	}
 	c.checkShown()
+	c.legacy = c.floor.Legacy()
+	c.core.Attend(c.legacy.Pause)
 	return o
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/horizon/sim"
 )
 
@@ -40,6 +41,7 @@ type fleet struct {
 	coordinator       *coordinator
 	hosts             []*host
 	threads           []*thread
+	legacy            floor.Legacy // as the log has it
 	lastLeg           uint32
 	readerStallsUntil time.Duration
 }
@@ -99,7 +101,9 @@ func (f *fleet) Apply(s sim.Step) {
 	case stallReader:
 		f.readerStallsUntil = max(f.readerStallsUntil, f.Now()+s.For)
 	case sim.Crash, sim.Amnesia:
-		if h != nil && s.Op == sim.Crash {
+		if s.Op == sim.Amnesia {
+			f.legacy = floor.Legacy{}
+		} else if h != nil {
 			h.loseAgent()
 		}
 	case sim.PowerLoss:

@@ -141,11 +141,12 @@ func (h *host) run() {
 	}
 }
 
-// guardHold is the freezer, which thaws a process that is frozen outside a pause before the hold
+// guardHold is the freezer, which thaws the processes before the hold
 // runs out. It is left out while the agent runs, since that must do so itself.
 func (h *host) guardHold() {
 	const lead = 20 * time.Millisecond
-	if h.Now() < h.stallsUntil && !h.agent.pauses.Paused() && h.page.Real() >= h.page.Curve().HoldUntil-int64(lead) {
+	if h.Now() < h.stallsUntil && h.page.Real() >= h.page.Curve().HoldUntil-int64(lead) {
+		h.page.Unpin()
 		for pid := range h.processes {
 			h.setFrozen(pid, false)
 		}

@@ -137,6 +137,27 @@ func TestRandomScripts(t *testing.T) {
 	}
 }
 
+// The leader is lost a few times, each soon after an engineer has done something, and another leads in time.
+func TestRandomScriptsWithFailovers(t *testing.T) {
+	t.Parallel()
+	inherited := 0
+	for seed := *firstSeed; seed < *firstSeed+*seeds/5; seed++ {
+		script, seen, r := randomScript(seed), map[string]int{}, rand.New(rand.NewPCG(seed, 4))
+		for range 4 {
+			aim := script.Steps[r.IntN(len(script.Steps))].At + between(r.Float64(), 100*time.Microsecond, 100*time.Millisecond)
+			script.Steps = append(script.Steps, sim.Step{At: aim, Op: sim.Crash, For: between(r.Float64(), 100*time.Millisecond, 2*time.Second)})
+		}
+		if sim.Run(withDaemons(script, sound, seen)).Violation != nil {
+			short := sim.Shrink(withDaemons(script, sound, nil))
+			t.Errorf("%v\n%v", sim.Run(short).Violation, short)
+		}
+		inherited += seen["a pause is inherited"]
+	}
+	if t.Log(inherited, "pauses were inherited"); inherited == 0 && *seeds >= defaultSeeds {
+		t.Error("that proves little")
+	}
+}
+
 func TestARunDependsOnlyOnItsScript(t *testing.T) {
 	first, second := map[string]int{}, map[string]int{}
 	a, b := sim.Run(withDaemons(randomScript(1), sound, first)), sim.Run(withDaemons(randomScript(1), sound, second))

@@ -31,11 +31,14 @@ type Status struct {
 	Epoch   uint64
 	Engaged bool // hits may stop the fleet; also true while it is paused
 	Paused  bool
-	Pause   uint32 // the latest pause; they count from 1 in each session
+	Pause   uint32 // the latest pause; they count from 1 in each session, or on from those of a horizon that it has inherited
 	// Confirmed means that every host is frozen or, if not Paused, running again.
 	Confirmed bool
 	Ending    bool   // a silent host is about to end the pause
 	Lapsed    uint32 // the latest pause that ended by itself
+	// Inherited is the pause that this coordinator took over from the last one, if any. MayInherit says that it still could, and changes with no new Version.
+	Inherited  uint32
+	MayInherit bool
 
 	Rate       float64
 	Lag        time.Duration // of the wall clock, behind real time
@@ -61,6 +64,7 @@ func (c *Coordinator) Status() Status {
 		Paused: c.phase == Paused, Pause: c.grant.Pause, Confirmed: c.awaited == 0 && !c.mayHaveThawed(now),
 		Ending: c.ending, Lapsed: c.lapsed, Skew: time.Duration(c.skew), CatchingUp: c.catchUp,
 		Declined: c.repayment.declined, Rate: reference.rate, Lag: time.Duration(c.lag(reference.fleet)),
+		Inherited: c.inherited, MayInherit: c.mayInherit(now),
 		Repaying: c.repayment.active && c.phase == Free && c.view.silent == 0,
 	}
 	if c.phase.lockstep() {
@@ -114,7 +118,7 @@ func (s Status) StopsOff(name func(HostID) string) string {
 		return fmt.Sprintf("a round trip to %s takes %v, and the limit is %v; fix its network, or take it out of the fleet",
 			name(s.Brake), s.Round.Round(time.Millisecond), time.Duration(longestRound))
 	}
-	return "the hosts' clocks are not all engaged yet; this takes about 100 round trips to the slowest host"
+	return "the hosts' clocks are not all engaged yet; this takes about 40 round trips to the slowest host"
 }
 
 // A HostStop is one host's part in a pause.

@@ -189,3 +189,6 @@ const NotReadyNote = "the fleet was not ready for stops; see `lull status`"
 type UnclaimRequest struct {
 	Withdrawn []Start `json:"withdrawn,omitempty"`
 }
+
+// Departed returns those of some hits' threads that a host no longer has parked.
+var Departed = rpc.NewMethod[[]Start, []Start]("agent/departed")

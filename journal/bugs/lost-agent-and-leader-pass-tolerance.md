@@ -36,6 +36,9 @@ This is within [the stated bound](../../docs/protocol.md#failures) for two fault
 | Grants are not spaced out in a pause | 14 ms in a pause on a quick network. Still 17 ms with a round of 4 ms, 24 ms with one of 8, and 24 ms outside a pause. |
 | Steps of 14 ms, unless a round and a period are longer | 14 ms, or 16.5 in a slowed fleet with a round of 8 ms. But such steps hardly gain on the passing of time. With an agent away four times for 1.5 s, 16 pauses of 48 lapsed, against 6. |
 
-**Not tried.** A new agent could take the last leader's newest grant from its peers. It lacks that leader's time base, and an agent that stays away would still be a step off.
+**Mended where another coordinator leads in time.** The new leader [inherits the hosts' plans](../inherited-pauses.md). If the agent is back, its page gives its plan too, and nothing lapses.
+If it stays away, the new leader sends the others to the middle, as the old one would have. In the simulator's slowed fleet that gives 0.3 to 12.2 ms, paused or only engaged, where it was 24.
 
-**Test.** `TestAnAgentThatIsLostJustBeforeItsCoordinatorStaysWithinTheTolerance` in internal/horizon/sim is an expected failure, at 24 ms. It fails outright over 30 ms.
+**Still open** if no coordinator leads before the lead has run out. The hosts cannot go to the middle by themselves: one that is merely cut off would do so too, and end a whole step from the rest.
+
+**Test.** `TestAnAgentThatIsLostJustBeforeEveryCoordinatorStaysWithinTheTolerance` in internal/horizon/sim is an expected failure, at 24 ms. It fails outright over 30 ms.

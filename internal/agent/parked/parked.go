@@ -4,6 +4,7 @@ package parked
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -142,4 +143,9 @@ func (p *Thread) AwaitCopied(ctx context.Context, hit string) error {
 // Find returns a member's hit with that number, or nil.
 func (s *Set) Find(m *members.Member, seq uint64) *Thread {
 	return s.At(pause.Thread{Incarnation: m.Incarnation, Hit: seq})
+}
+
+// Departed answers hostapi.Departed.
+func (s *Set) Departed(_ context.Context, threads []pause.Thread) ([]pause.Thread, error) {
+	return slices.DeleteFunc(threads, func(at pause.Thread) bool { return s.At(at) != nil }), nil
 }

@@ -178,7 +178,7 @@ func (o *Owner) Return(id Lease) {
 
 // AwaitRenewal waits while the pause is running out. It is soon renewed or over, unless the fleet's hosts are too far apart for steps.
 func (o *Owner) AwaitRenewal(ctx context.Context) error {
-	const patience, period = 2 * time.Second, 2 * time.Millisecond // grants give no signal
+	const patience, period = 4 * time.Second, 2 * time.Millisecond // grants give no signal
 	for range patience / period {                                  // a stall of this agent does not count
 		if ctx.Err() != nil || !o.is((*Machine).IsRunningOut) {
 			return context.Cause(ctx)

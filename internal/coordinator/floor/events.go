@@ -36,8 +36,6 @@ type Hit struct {
 	Within api.Groups
 	// Reading is for whoever reads its stack. The floor only carries it.
 	Reading any
-	// IsStranded says that its pause is the last leader's, of which this one's clock knows nothing.
-	IsStranded bool
 	// RanAlone says that it is the end of a step, and that no other process has run or changed since the hit before.
 	RanAlone bool
 	// steppedFrom is as in api.FleetState.
@@ -181,10 +179,6 @@ type (
 		Pause uint32
 		Why   string
 	}
-	// Stranded keeps the stop that the last leader showed, while its hosts still stand still.
-	Stranded struct{ Hit *Hit }
-	// Inherited says how the last leader's pause ended, unless this one has had anything to say.
-	Inherited struct{ Notice string }
 	// Unclaimed ends a pause that a host began, if no hit has come of it.
 	Unclaimed struct{ Pause uint32 }
 	// Stopped must follow the effect Stop, before any other event. Pause is 0 if stops are off.

@@ -187,20 +187,6 @@ func (m *Machine) rescueBeforeLapse() {
 	}
 }
 
-func (m *Machine) rescueStranded(hit *Hit) {
-	hit.IsStranded = true
-	m.beginJob(api.JobRescue, hit.Holder, hit, copyLimit)
-	m.notice = "the pause ended, because its coordinator was lost" + keepingNotice(hit)
-	m.version++
-}
-
-func (m *Machine) inherit(notice string) {
-	if m.pause == 0 && m.notice == "" {
-		m.notice = notice
-		m.version++
-	}
-}
-
 func keepingNotice(hit *Hit) string { return "; its stop is being kept, as hit " + hit.ID + "." }
 
 func (m *Machine) copied(e Copied) {

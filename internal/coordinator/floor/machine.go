@@ -54,6 +54,8 @@ type Machine struct {
 	withdrawn  map[hostapi.Start]bool // recent threads whose announcements must be refused, should they come late
 	unclaimed  uint32                 // the last pause that was seen with no hold
 
+	inheriting  *Inherit // until it is known whether the clock takes that pause over
+	firstStop   uint64
 	beforeLapse lapseRescue
 	noticeLasts bool              // the notice is of a hold that was taken away, which a colleague's continue must not erase
 	lastRun     uint64            // the last stop after which some process may have run
@@ -67,7 +69,7 @@ type Machine struct {
 // NewMachine counts from the time, which keeps a client from mistaking a new coordinator's state for the old one's.
 func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
 	start := uint64(now.UnixMicro())
-	return &Machine{holdLimit: holdLimit, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, lastRun: start, continued: map[string]uint64{}, rulings: map[string]uint32{}, withdrawn: map[hostapi.Start]bool{}}
+	return &Machine{holdLimit: holdLimit, version: start, stop: start, firstStop: start, steps: start, lastTurn: map[string]uint64{}, lastRun: start, continued: map[string]uint64{}, rulings: map[string]uint32{}, withdrawn: map[hostapi.Start]bool{}}
 }
 
 // State is what everyone is shown.
@@ -117,6 +119,7 @@ func (m *Machine) Standstill() uint64 {
 // Step takes in one event.
 func (m *Machine) Step(event Event, now time.Time) []Effect {
 	m.now, m.effects = now, nil
+	m.settleLegacy(event)
 	switch e := event.(type) {
 	case Hold:
 		m.emit(Stop{e})
@@ -160,10 +163,10 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.warnOfLag(e.Warning)
 	case Endangered:
 		m.endHarmfulPause(e)
-	case Stranded:
-		m.rescueStranded(e.Hit)
-	case Inherited:
-		m.inherit(e.Notice)
+	case Inherit:
+		m.inheriting = &e
+	case Departed:
+		m.depart(e.Threads)
 	case Unclaimed:
 		m.resumeUnclaimed(e.Pause)
 	case Keep:
@@ -256,7 +259,7 @@ func (m *Machine) inPause(e Stopped) {
 	}
 	if len(m.holds) == 0 && m.isForUser(e.For) {
 		m.notice, m.noticeLasts = "", false
-		m.stop++
+		m.nextStop()
 	}
 	m.stopped = m.stopped || e.Confirmed
 	m.version++
@@ -374,7 +377,7 @@ func (m *Machine) show(hit *Hit, clients []claim) {
 		h = m.holds[i]
 		m.holds = slices.Delete(m.holds, i, i+1)
 	}
-	m.stop++
+	m.nextStop()
 	m.current, m.lastTurn[hit.Owner] = hit, m.stop
 	m.dequeue(func(other *Hit) bool { return other == hit })
 	reason := fmt.Sprintf("breakpoint %d in %s", hit.Breakpoint, hit.Process)
@@ -476,7 +479,7 @@ func (m *Machine) release(match func(hold) bool, notice string) bool {
 	}
 	if m.version++; match(m.holds[0]) && (m.current != nil || len(m.holds) > 1) {
 		m.current = nil
-		m.stop++
+		m.nextStop()
 	}
 	if m.holds = slices.DeleteFunc(m.holds, match); m.current == nil && len(m.queue) > 0 {
 		m.showNext()
@@ -589,7 +592,7 @@ func (m *Machine) follow(e Clock) {
 }
 
 func (m *Machine) resumeUnclaimed(pause uint32) {
-	if m.pause == 0 {
+	if m.pause == 0 && m.inheriting == nil {
 		m.emit(Resume{pause, m.pace()})
 	}
 }

@@ -272,7 +272,7 @@ func (m *Machine) failStep(id uint64, why string) {
 	}
 	m.stepNotice = api.StepFailed + ": " + why
 	m.current, m.notice = nil, m.stepNotice
-	m.stop++
+	m.nextStop()
 	m.version++
 	m.endStep(StepEnded{Failure: why})
 }

@@ -51,7 +51,8 @@ type Service struct {
 
 	Sessions Sessions
 
-	peerHosts sync.Map // by a host's id, the hosts that had the peers of its full connections
+	legacy    *legacyFile // from Inherit
+	peerHosts sync.Map    // by a host's id, the hosts that had the peers of its full connections
 }
 
 // withUnstopped adds to the notice of a pause the processes that run on through it.
@@ -121,6 +122,7 @@ func (c *Service) Pause(ctx context.Context, request api.PauseRequest) (api.Flee
 	if !c.Floor.AwaitStop(ctx, granted.Pause) {
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped: %s", cmp.Or(c.Floor.State().NoticeFor(access.GroupsOf(ctx)), "someone resumed it"))
 	}
+	c.StoreHolds()
 	return c.withLagAhead(c.shown(c.Floor.AwaitStill(ctx)), request.For), ctx.Err()
 }
 
@@ -148,6 +150,7 @@ func (c *Service) Resume(ctx context.Context, request api.ContinueRequest) (api.
 		}
 	}
 	outcome, err := c.Floor.Ask(floor.Continue{User: who.User, ContinueRequest: request, NamesStop: namesStop}, nil)
+	c.StoreHolds()
 	c.Clock.AwaitRunning(ctx, outcome.Resumed)
 	outcome.State.Kept, outcome.State.Hit = kept, c.Stacks.Fresh.Show(ctx, outcome.State.Hit)
 	return outcome.State, err
@@ -184,5 +187,5 @@ func notKept(err error) error {
 func (c *Service) ResumeForShutdown() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	c.Clock.AwaitRunning(ctx, c.Floor.Tell(floor.Evict{Match: func(floor.Holder) bool { return true }, Why: shutdownNote}).Resumed)
+	c.Clock.AwaitRunning(ctx, c.Floor.Tell(floor.Evict{Match: func(floor.Holder) bool { return true }, Why: "the coordinator was shut down"}).Resumed)
 }

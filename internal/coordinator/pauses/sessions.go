@@ -43,6 +43,13 @@ func (s *Sessions) Touch(who floor.Holder) {
 	s.lastCall[who] = time.Now()
 }
 
+// isLive reports whether a session has called as lately as a living one does. A one-shot command's hold has only its own time limit.
+func (s *Sessions) isLive(who floor.Holder) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return who.Session == "" || time.Since(s.lastCall[who]) < api.WatchPeriod+time.Second
+}
+
 // recentTime is how long a user counts as sharing the fleet after their last work.
 const recentTime = time.Hour
 
@@ -132,4 +139,5 @@ func (c *Service) Evict(ctx context.Context, eviction floor.Evict) {
 		}
 	}
 	c.Clock.AwaitRunning(ctx, c.Floor.Tell(eviction).Resumed)
+	c.StoreHolds()
 }

@@ -83,21 +83,6 @@ func (c *Service) readPart(ctx context.Context, part image.Part, detail api.Deta
 	return segment, err
 }
 
-// RecordedProcesses returns the incarnations of those that have frames in a hit's stored stack, if it has one.
-func (c *Service) RecordedProcesses(hit string) (processes []uint64) {
-	record, _ := c.Hits.Recording(hit)
-	if !image.IsStack(record.Stack) {
-		return nil
-	}
-	stack, _ := image.ParseStack(record.Stack)
-	for _, part := range stack {
-		if part.Image != nil {
-			processes = append(processes, part.Incarnation)
-		}
-	}
-	return processes
-}
-
 // read fills in the frames of a stack's images.
 func (r *recording) read(ctx context.Context, stack image.Stack, segmentOf func(image.Part) (api.Segment, error)) error {
 	type result struct {

@@ -12,7 +12,6 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/floor"
-	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
@@ -89,23 +88,16 @@ func (t *taking) Copy(ctx context.Context, at *floor.Hit) (await func() (lacks s
 		}
 		g.walk.work.Wait()
 	}()
-	return func() (string, error) { return t.addMoment(ctx, g, pause) }
+	return func() (string, error) { return t.addMoment(g, pause) }
 }
 
 // addMoment waits for a gathering that began in a pause.
-func (t *taking) addMoment(ctx context.Context, g *gathering, pause uint32) (lacks string, _ error) {
+func (t *taking) addMoment(g *gathering, pause uint32) (lacks string, _ error) {
 	<-g.walked
-	at, err := g.hit, g.await()
-	if err != nil {
+	if err := g.await(); err != nil {
 		return "", err
 	}
-	after := t.Clock.Status()
-	isSamePause := after.Paused && after.Pause == pause
-	if at.IsStranded { // its thread is parked only until that pause ends
-		_, err := hosts.Ask(ctx, hostapi.Survey, t.Hosts.Find(at.At.Incarnation), at.At)
-		isSamePause = err == nil
-	}
-	if !isSamePause { // so the copies may be of different pauses
+	if after := t.Clock.Status(); !after.Paused || after.Pause != pause { // so the copies may be of different pauses
 		return "", floor.ErrPauseEnded
 	}
 	t.moments = append(t.moments, g)

@@ -129,7 +129,11 @@ func (s *Session) follow(ctx context.Context, past api.HitList, hits, stops chan
 // State asks for the fleet's state. Unlike a state that was pushed, it cannot
 // be older than the reply to an earlier call.
 func (s *Session) State(ctx context.Context) (api.FleetState, error) {
-	return api.Watch.Call(ctx, s.Client, api.WatchRequest{After: ^uint64(0)})
+	state, err := api.Watch.Call(ctx, s.Client, api.WatchRequest{After: ^uint64(0)})
+	if rpc.CodeOf(err) == rpc.Unavailable { // the lead may have moved during the call, and a pause outlasts that
+		return api.Watch.Call(ctx, s.Client, api.WatchRequest{After: ^uint64(0)})
+	}
+	return state, err
 }
 
 // Holds reports whether the fleet is paused for the session's user, and not only for others.

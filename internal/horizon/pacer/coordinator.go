@@ -118,6 +118,9 @@ func (c *Coordinator) Pause() (pause uint32, err error) {
 // Resume ends a pause. It does nothing if that pause is over.
 func (c *Coordinator) Resume(pause uint32, how Pace) { c.do(func() { c.core.Resume(pause, how) }) }
 
+// Attend says which pause a live engineer holds, or that none does with zero.
+func (c *Coordinator) Attend(pause uint32) { c.do(func() { c.core.Attend(pause) }) }
+
 // Status describes the fleet's clock.
 func (c *Coordinator) Status() Status {
 	c.mu.Lock()

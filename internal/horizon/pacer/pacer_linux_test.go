@@ -207,21 +207,21 @@ func TestFleetOutlivesItsCoordinator(t *testing.T) {
 	f.paused(must.Get(f.Pause()))
 	page := f.hosts[0].page
 	must.Happen(t, "the ramp has grown", func() bool { return page.Curve().RateAt(page.Real()+int64(9500*time.Millisecond)) < 1 })
-	if lag := f.outliveCoordinator(); lag < 5*time.Second {
+	if lag := f.outliveCoordinator(2 * time.Second); lag < 5*time.Second {
 		t.Errorf("a whole ramp left it only %v behind", lag)
 	}
 }
 
-// The ramp may still be growing, so it may be short.
+// The lead and the ramp may still be growing, so they may be short.
 func TestYoungPauseOutlivesItsCoordinator(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 3)
 	f.paused(must.Get(f.Pause()))
-	f.outliveCoordinator()
+	f.outliveCoordinator(400 * time.Millisecond)
 }
 
 // outliveCoordinator replaces the coordinator of a paused fleet, and returns the fleet's lag after that.
-func (f *testFleet) outliveCoordinator() time.Duration {
+func (f *testFleet) outliveCoordinator(leastLead time.Duration) time.Duration {
 	t := f.t
 	f.Close()
 	for _, h := range f.hosts {
@@ -239,7 +239,7 @@ func (f *testFleet) outliveCoordinator() time.Duration {
 	}
 	f.WantStops(true)
 	s := f.until("engaged", func(s Status) bool { return s.Engaged })
-	if s.Epoch != 2 || lost < 2*time.Second || s.Lag < lost-horizon.DefaultTolerance {
+	if s.Epoch != 2 || lost < leastLead || s.Lag < lost-horizon.DefaultTolerance {
 		t.Errorf("it did not go on from the hosts' clock, which was %v behind: %+v", lost, s)
 	}
 	return s.Lag

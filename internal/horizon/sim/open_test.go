@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/horizon"
@@ -24,12 +25,23 @@ func TestAHostThatIsCutOffAsAFarFleetEngagesStaysWithinTheTolerance(t *testing.T
 }
 
 // The coordinator goes before it can send the other hosts to the middle of the plans that the lost agent's host may hold.
+// The next one does that, or goes on with the pause if the agent is back in time.
 func TestAnAgentThatIsLostJustBeforeItsCoordinatorStaysWithinTheTolerance(t *testing.T) {
 	t.Parallel()
-	steps := []Step{{At: 2 * sec, Op: Brake, Host: 1, For: 20 * sec}, {At: 5 * sec, Op: Hit, Host: 1}, {At: 6500 * ms, Op: Crash, Host: 2, For: 3 * sec}}
-	atMost(t, "skew with only the agent lost", clean(t, fleet(7, Link{}, 20*sec, steps...)).WorstSkew, horizon.DefaultTolerance)
+	for _, hit := range []Op{Hit, FalseHit} {
+		for _, away := range []time.Duration{3 * sec, time.Hour} {
+			steps := []Step{{At: 2 * sec, Op: Brake, Host: 1, For: 20 * sec}, {At: 5 * sec, Op: hit, Host: 1}, {At: 6500 * ms, Op: Crash, Host: 2, For: away}}
+			atMost(t, "skew with only the agent lost", clean(t, fleet(7, Link{}, 20*sec, steps...)).WorstSkew, horizon.DefaultTolerance)
+			atMost(t, "skew", clean(t, fleet(7, Link{}, 20*sec, append(steps, Step{At: 6600 * ms, Op: Crash, For: sec})...)).WorstSkew, horizon.DefaultTolerance)
+		}
+	}
+}
 
-	skew := clean(t, fleet(7, Link{}, 20*sec, append(steps, Step{At: 6600 * ms, Op: Crash, For: sec})...)).WorstSkew
+// With no next coordinator, nobody can.
+func TestAnAgentThatIsLostJustBeforeEveryCoordinatorStaysWithinTheTolerance(t *testing.T) {
+	t.Parallel()
+	skew := clean(t, fleet(7, Link{}, 20*sec, Step{At: 2 * sec, Op: Brake, Host: 1, For: 20 * sec}, Step{At: 5 * sec, Op: Hit, Host: 1},
+		Step{At: 6500 * ms, Op: Crash, Host: 2, For: 3 * sec}, Step{At: 6600 * ms, Op: Crash, For: time.Hour})).WorstSkew
 	atMost(t, "skew", skew, 2*horizon.DefaultTolerance)
 	var err error
 	if skew > horizon.DefaultTolerance {

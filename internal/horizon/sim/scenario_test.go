@@ -128,20 +128,28 @@ func TestStepsCostLittleFleetTime(t *testing.T) {
 // Each way of losing the coordinator, at each stage of a stop.
 func TestLosingTheCoordinator(t *testing.T) {
 	faults := []Step{{Op: Crash}, {Op: Stall}, {Op: Cut}, {Op: CutUp}, {Op: CutDown}, {Op: Cut, Host: 2}, {Op: CutUp, Host: 1}, {Op: CutDown, Host: 2}, {Op: Isolate, Host: 2}}
-	for _, delay := range []time.Duration{0, 300 * ms} {
+	// Clocks move again within some seconds. The pause that an engineer holds has the longest lead.
+	for _, c := range []struct {
+		delay      time.Duration
+		unattended bool
+		moves      int
+	}{{0, true, 6}, {300 * ms, true, 6}, {0, false, 8}} {
+		delay := c.delay
 		moments := map[string]time.Duration{
 			"engaging": 3020*ms + 10*delay, "running": armedBy - 500*ms, "stopping": armedBy + 200*time.Microsecond + delay,
 			"paused": armedBy + 1500*ms, "resuming": armedBy + 2*sec + 200*time.Microsecond + delay,
 		}
-		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+		t.Run(fmt.Sprint(delay, " unattended=", c.unattended), func(t *testing.T) {
 			t.Parallel()
 			var skew, silence time.Duration
 			for name, at := range moments {
 				for _, fault := range faults {
 					fault.At, fault.For = at, time.Hour
 					end := int((at + 11*sec) / sec)
-					r := clean(t, fleet(7, delayed(delay), time.Duration(end+2)*sec, append(cycles(1, 2*sec, 0), fault)...))
-					if rate := r.Rate(end, end+1); rate < 0.8 || r.Rate(end-6, end-5) == 0 {
+					s := fleet(7, delayed(delay), time.Duration(end+2)*sec, append(cycles(1, 2*sec, 0), fault)...)
+					s.Unattended = c.unattended
+					r := clean(t, s)
+					if rate := r.Rate(end, end+1); rate < 0.8 || r.Rate(end-12+c.moves, end-11+c.moves) == 0 {
 						t.Errorf("%v while %s: the rate is %.2f", fault, name, rate)
 					}
 					skew, silence = max(skew, r.WorstSkew), max(silence, r.WorstSilence)
@@ -174,11 +182,16 @@ func stallWhileChanging(t *testing.T, link Link) {
 
 func TestRestartedCoordinatorKeepsTheClock(t *testing.T) {
 	for _, op := range []Op{Crash, Amnesia} {
-		r := clean(t, fleet(7, Link{}, 60*sec, Step{At: armedBy, Op: Pause}, Step{At: 40 * sec, Op: op, For: 100 * ms}))
-		if s := r.Status; s.Phase != horizon.Engaged || s.Epoch != 2 || s.Lag < 30*sec || r.Rate(55, 59) < 0.99 {
-			t.Errorf("after %s: %+v", op, s)
+		// A coordinator that is back in time ends a pause which nobody holds. A later one finds the hosts on their ramp.
+		for away, lag := range map[time.Duration]time.Duration{100 * ms: 26 * sec, 3 * sec: 30 * sec} {
+			script := fleet(7, Link{}, 60*sec, Step{At: armedBy, Op: Pause}, Step{At: 40 * sec, Op: op, For: away})
+			script.Unattended = true
+			r := clean(t, script)
+			if s := r.Status; s.Phase != horizon.Engaged || s.Epoch != 2 || s.Lag < lag || r.Rate(55, 59) < 0.99 {
+				t.Errorf("after %s for %v: %+v", op, away, s)
+			}
+			atMost(t, "skew", r.WorstSkew, horizon.DefaultTolerance)
 		}
-		atMost(t, "skew", r.WorstSkew, horizon.DefaultTolerance)
 	}
 }
 
@@ -238,7 +251,7 @@ func TestFalseHitsDoNotStopTheFleet(t *testing.T) {
 
 func TestHitDuringAThawIsTheNextPause(t *testing.T) {
 	s := fleet(7, Link{}, 16*sec, Step{At: armedBy, Op: Pause}, Step{At: 15 * sec, Op: Resume})
-	for at := 15 * sec; at < 15*sec+5*ms; at += 100 * time.Microsecond {
+	for at := 15 * sec; at < 15*sec+s.Thaw+ms; at += 100 * time.Microsecond {
 		s.Steps = append(s.Steps, Step{At: at, Op: Hit, Host: 3})
 	}
 	if status := clean(t, s).Status; !status.Paused || !status.Confirmed || status.Pause != 2 {

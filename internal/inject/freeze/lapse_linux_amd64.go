@@ -15,8 +15,8 @@ import (
 // It later continues an agent that a signal has stopped.
 
 // lapseLimit is how long after the hold has run out it continues the agent. That is well after the
-// watchdog's turn, and with the hold's own length it is within the 10 s in which a lost pause must end.
-const lapseLimit = 7500 * time.Millisecond
+// watchdog's turn, and with the longest hold's 6.2 s it is within the 10 s in which a lost pause must end.
+const lapseLimit = 3600 * time.Millisecond
 
 // lapsePoll is how soon the holder finds that a grant has shortened the hold.
 const lapsePoll = 250 * time.Millisecond
