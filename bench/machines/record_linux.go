@@ -127,7 +127,9 @@ func kindOf(words []string) string {
 		return "services"
 	case filepath.Base(words[0]) != "lull" && filepath.Base(words[0]) != "exe" || len(words) == 1:
 		return "other programs"
-	case words[1] == "agent" || words[1] == "coordinator" || words[1] == "reader":
+	case words[1] == "agent-child":
+		return "lull agent"
+	case words[1] == "coordinator" || words[1] == "reader":
 		return "lull " + words[1]
 	}
 	return "lull's other commands"

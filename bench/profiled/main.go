@@ -13,7 +13,6 @@ import (
 	"path"
 	"path/filepath"
 	"runtime/pprof"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,10 +22,13 @@ import (
 
 const profilePeriod = 30 * time.Second
 
+// daemons names them by their commands. `lull agent` itself is only the watchdog of its child.
+var daemons = map[string]string{"agent-child": "agent", "coordinator": "coordinator", "reader": "reader"}
+
 func main() {
 	folder := os.Getenv("LULL_PROFILE")
-	if folder != "" && len(os.Args) > 1 && slices.Contains([]string{"agent", "coordinator", "reader"}, os.Args[1]) {
-		prefix := filepath.Join(folder, fmt.Sprintf("%s-%d", os.Args[1], os.Getpid()))
+	if folder != "" && len(os.Args) > 1 && daemons[os.Args[1]] != "" {
+		prefix := filepath.Join(folder, fmt.Sprintf("%s-%d", daemons[os.Args[1]], os.Getpid()))
 		logCalls(create(prefix + ".calls"))
 		go profile(prefix)
 	}

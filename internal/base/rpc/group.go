@@ -201,7 +201,7 @@ func (g *group) watch(l *leader) {
 			next, err = g.search(g.ctx, heard.Add(searchLimit))
 			if err != nil {
 				err = Errorf(CodeOf(err), "the coordinator at %s fell silent, so %s: %v", l.address, Unsure, err)
-			} else if next.line != l.line {
+			} else if next.lead.Term != l.lead.Term && next.line != l.line { // one server may have several addresses
 				err = Errorf(Unavailable, "the coordinator at %s fell silent, and %s leads now, so %s", l.address, next.address, Unsure)
 			}
 			if err == nil {

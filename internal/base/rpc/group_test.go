@@ -46,7 +46,7 @@ func startGroup(t *testing.T) *testGroup {
 			if g.silent.Load() == i {
 				<-t.Context().Done()
 			}
-			return Lead{Leads: leads, Addresses: g.addresses, Problem: "it follows"}
+			return Lead{Leads: leads, Term: uint64(i), Addresses: g.addresses, Problem: "it follows"}
 		})
 		anyone := func(r *http.Request) (context.Context, error) { return r.Context(), nil }
 		whoServes.Handle(mux, 100, anyone, func(ctx context.Context, hang bool) (int, error) {
@@ -106,5 +106,52 @@ func TestACallToASilentLeaderEndsAndIsNotRepeated(t *testing.T) {
 	}
 	if got := must.Get(whoServes.Call(t.Context(), client, false)); got != 1 {
 		t.Errorf("server %d answered", got)
+	}
+}
+
+// A coordinator's own reader knows it by loopback, and by the address that it advertises.
+func TestASlowLeaderWithTwoAddressesKeepsItsCalls(t *testing.T) {
+	t.Parallel()
+	identity := must.Get(NewIdentity(must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
+	listeners := []net.Listener{must.Get(net.Listen("tcp", "127.0.0.1:0")), must.Get(net.Listen("tcp", "127.0.0.1:0"))}
+	addresses := []string{listeners[0].Addr().String(), listeners[1].Addr().String()}
+	var isSlow atomic.Bool
+	var slowAsks atomic.Int32
+	finish := make(chan struct{})
+	for i, listener := range listeners {
+		mux := http.NewServeMux()
+		isKnown := func(string) bool {
+			if i == 0 && isSlow.Load() {
+				slowAsks.Add(1)
+				<-t.Context().Done()
+			}
+			return true
+		}
+		ServeLead(mux, isKnown, new(notify.Signal), func() Lead {
+			if i == 1 && !isSlow.Load() {
+				return Lead{Addresses: addresses} // so that the client begins with the first address
+			}
+			return Lead{Leads: true, Term: 7, Addresses: addresses}
+		})
+		anyone := func(r *http.Request) (context.Context, error) { return r.Context(), nil }
+		whoServes.Handle(mux, 100, anyone, func(context.Context, bool) (int, error) {
+			isSlow.Store(true)
+			<-finish
+			return i, nil
+		})
+		go func() { _ = Serve(t.Context(), listener, identity, mux) }()
+	}
+	client := NewGroupClient(addresses, nil, identity.Fingerprint, "", nil)
+	defer client.Close()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := whoServes.Call(t.Context(), client, true)
+		ended <- err
+	}()
+	// One ask times out, and one is the search's. A third shows that the client has stayed.
+	must.Happen(t, "the client has searched", func() bool { return slowAsks.Load() >= 3 || len(ended) > 0 })
+	close(finish)
+	if err := <-ended; err != nil {
+		t.Error(err)
 	}
 }
