@@ -164,8 +164,8 @@ func TestDelvesClientReadsSnapshotsAndTraces(t *testing.T) {
 		rig.Check(t, (<-waiting).Err)
 		equal(t, "cents", rig.Must(c.EvalVariable(delve.EvalScope{GoroutineID: -1}, "cents", delve.LoadConfig{})).Value, fmt.Sprint(7*quantity))
 	}
-	_, err := c.Next()
-	inOrder(t, fmt.Sprint(err), "this is a snapshot")
+	equal(t, "the line after a private step", rig.Must(c.Next()).CurrentThread.Line, quoteLine+1)
+	equal(t, "the fleet's state meanwhile", s.status().State, api.Running)
 
 	set.Tracepoint, set.Variables = true, []string{"cents"}
 	rig.Check(t, c.AmendBreakpoint(set))

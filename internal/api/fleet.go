@@ -33,6 +33,8 @@ type FleetState struct {
 	NoticeIsOfStep bool `json:"-"`
 	// LagWarning, while the fleet is paused, says what its lag behind real time is about to cause.
 	LagWarning string `json:"lag_warning,omitempty"`
+	// KeptStop is the id of the stop that Notice says is kept as a snapshot, if any.
+	KeptStop string `json:"kept_stop,omitempty"`
 	// Yielded is the id of the last stop that was kept as a snapshot because its user was idle while others waited.
 	Yielded string `json:"yielded,omitempty"`
 	// Kept, in the reply to a Continue that keeps its stop, is the hit of the snapshot.

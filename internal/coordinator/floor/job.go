@@ -167,6 +167,7 @@ func (m *Machine) rescue(loses func(hold) bool, limit time.Duration) string {
 	if !m.isBeingKept(m.current) {
 		m.beginJob(api.JobRescue, Holder{User: m.current.Owner}, m.current, limit)
 	}
+	m.rescued = m.current.ID
 	return keepingNotice(m.current)
 }
 

@@ -42,6 +42,7 @@ type Machine struct {
 	notice     string
 	stepNotice string // the last notice of a failed step
 	lagWarning string
+	rescued    string   // the last hit whose stop was kept unasked
 	yielded    string   // the last hit whose stop was kept because its user was idle
 	refused    []string // the users who were refused something in this pause, because another held it
 	version    uint64
@@ -76,6 +77,9 @@ func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
 func (m *Machine) State() api.FleetState {
 	state := api.FleetState{Version: m.version, State: api.Running, Stop: m.stop, Sets: m.sets, Notice: m.notice, Yielded: m.yielded}
 	state.NoticeIsOfStep = m.notice != "" && m.notice == m.stepNotice
+	if strings.Contains(m.notice, m.rescued) {
+		state.KeptStop = m.rescued
+	}
 	if !m.isHeld() {
 		state.Stopping = m.current != nil || len(m.queue) > 0
 		return state

@@ -15,7 +15,7 @@ import (
 
 // options are the fields of an attach request that lull knows. It ignores the rest.
 //
-// Snapshot makes breakpoints hold nobody. It is off because an editor's user expects to step and to set variables, so turn it on for
+// Snapshot makes breakpoints hold nobody. It is off because an editor's user expects `set` to change the real request, so turn it on for
 // a fleet that others use. The two options for libraries show their frames and step through their lines. They are off because
 // those bury the program's own, so turn them on to debug a library. See journal/switches.md.
 type options struct {
@@ -62,6 +62,7 @@ func (a *adapter) initialize(_ context.Context, traits editorTraits) (any, error
 		SupportsExceptionInfoRequest:      true,
 		SupportsStepBack:                  true,
 		SupportsStepInTargetsRequest:      true,
+		SupportsDataBreakpoints:           true,
 		SupportsSetVariable:               true,
 		ExceptionBreakpointFilters: []protocol.ExceptionBreakpointsFilter{
 			{Filter: "panic", Label: "Panics"},

@@ -176,7 +176,7 @@ func (a *adapter) arm(ctx context.Context, spec api.BreakpointSpec) *breakpoint 
 	if a.watchClosely(spec); spec.Stops() {
 		a.warnOfPause(ctx)
 	}
-	set, err := a.session.Break(ctx, spec)
+	set, err := a.session.Break(ctx, client.WithCheckpoints(spec))
 	if err != nil {
 		b.view.Message = render.Escape(err.Error())
 	} else {
@@ -252,7 +252,9 @@ func (a *adapter) reportHit(ctx context.Context, hit api.Hit) {
 	}
 	if hit.Kind == api.HitSnapshot && hit.Kept {
 		a.sayf("%s %s: snapshot %s. %s", hit.Process, render.Position(hit.File, hit.Line), hit.ID, hit.Note)
-		if client.IsAskedFor(hit) && (a.options.Snapshot || a.options.Record > 0) {
+		// A hit that could not stop the fleet is shown only if nothing else is. A real stop then takes its place.
+		isMissed := hit.Missed && a.stop == nil && a.stepping == nil && slices.ContainsFunc(a.armed(), func(b *breakpoint) bool { return b.fleetID == hit.Breakpoint })
+		if isMissed || client.IsAskedFor(hit) && (a.options.Snapshot || a.options.Record > 0) {
 			a.waiting = append(a.waiting, hit.ID)
 			a.openWaiting(ctx)
 		}

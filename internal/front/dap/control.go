@@ -39,6 +39,14 @@ func (s *stop) hitID() string {
 	return s.state.Hit.ID
 }
 
+// basisMark follows the names of the thread and of its first frame, if the real request may not have come here.
+func (s *stop) basisMark() string {
+	if s.state.Hit == nil {
+		return ""
+	}
+	return render.BasisMark(s.state.Hit.Basis)
+}
+
 func newStop(state api.FleetState) *stop {
 	return &stop{state: state, frames: map[int][]protocol.StackFrame{}, scopes: map[int]api.Scope{}, containers: map[int]*container{}}
 }
@@ -98,6 +106,9 @@ func (s *stop) describe(armed []*breakpoint) protocol.StoppedEventBody {
 		body.Reason, body.Description = "step", render.Escape(hit.Note)
 		if len(hit.Returned) > 0 {
 			body.Description = render.Escape(render.Returned(hit))
+		}
+		if hit.Basis != "" {
+			body.Description = strings.TrimSpace(render.Escape(render.LineBasis(*hit)) + " " + body.Description)
 		}
 	default:
 		body.Reason = "breakpoint"

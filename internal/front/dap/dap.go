@@ -59,8 +59,9 @@ type adapter struct {
 	lagWarning  string                        // the last that the user was told
 	foreignStop uint64                        // the last stop for someone else that was mentioned
 	stepping    *stepping
-	endListing  func()   // cancels the latest reading of goroutines
-	targets     []string // the groups that were last offered to step into, after ""
+	watchpoint  client.Watchpoint // the data breakpoint, or zero
+	endListing  func()            // cancels the latest reading of goroutines
+	targets     []string          // the groups that were last offered to step into, after ""
 	lastID      int
 }
 
@@ -191,8 +192,10 @@ func (a *adapter) handlerOf(command string) (handler, error) {
 		"stepIn":                  step(api.StepInto),
 		"stepInTargets":           (*adapter).stepInTargets,
 		"stepOut":                 step(api.StepOut),
-		"stepBack":                goBack(1),
-		"reverseContinue":         goBack(api.MaxRecord),
+		"stepBack":                (*adapter).stepBack,
+		"reverseContinue":         (*adapter).reverseContinue,
+		"dataBreakpointInfo":      handle((*adapter).dataBreakpointInfo),
+		"setDataBreakpoints":      handle((*adapter).setDataBreakpoints),
 		"exceptionInfo":           (*adapter).exceptionInfo,
 		"threads":                 (*adapter).threads,
 		"stackTrace":              handle((*adapter).stackTrace),

@@ -35,7 +35,7 @@ func (a *adapter) loadFrames(ctx context.Context, id int) error {
 	if err != nil {
 		return err
 	}
-	stack, err := api.GetStack.Call(ctx, a.session.Client, client.StackOf(scope))
+	stack, err := readHit(ctx, a, api.GetStack, client.StackOf(scope))
 	if err != nil {
 		return err
 	}
@@ -61,6 +61,9 @@ func (a *adapter) loadFrames(ctx context.Context, id int) error {
 		}
 		if f.LineInferred {
 			frame.Name += render.LineInferredMark
+		}
+		if id == thread && len(a.stop.frames[id]) == 0 {
+			frame.Name += a.stop.basisMark()
 		}
 		if !f.IsOwn() {
 			frame.PresentationHint = "subtle"

@@ -46,8 +46,9 @@ func (a *adapter) beginSteps(ctx context.Context, request api.StepRequest, count
 	switch {
 	case a.stop == nil:
 		return errRunning
-	case a.inSnapshot() && (request.Kind == api.StepRemote || request.Kind == api.StepUntil):
-		return errors.New("a snapshot's request cannot be run; only its recorded steps can be shown")
+	case a.inCopy() || a.inSnapshot() && (request.Kind == api.StepRemote || request.Kind == api.StepUntil):
+		a.stepCopy(ctx, request.InCopy(""), count)
+		return nil
 	case a.inSnapshot():
 		return a.stepInRecord(ctx, request.Kind)
 	case a.stop.state.Hit == nil:

@@ -142,7 +142,7 @@ func (a *adapter) threads(ctx context.Context, _ anything) (any, error) {
 	}
 	var timeout <-chan time.Time
 	if a.stop.state.Hit != nil {
-		all[0].Name, timeout = "request in "+render.Escape(a.stop.state.Hit.Process), time.After(listingWait)
+		all[0].Name, timeout = "request in "+render.Escape(a.stop.state.Hit.Process)+a.stop.basisMark(), time.After(listingWait)
 	}
 	a.awaitThreads(ctx, timeout)
 	for _, t := range a.stop.threads {

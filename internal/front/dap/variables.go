@@ -111,23 +111,32 @@ func (c *container) lacks(from int) bool {
 func (a *adapter) children(ctx context.Context, c *container, page api.Page) ([]api.Variable, error) {
 	switch {
 	case c.value == nil:
-		list, err := api.GetLocals.Call(ctx, a.session.Client, api.LocalsRequest{Scope: c.scope})
+		list, err := readHit(ctx, a, api.GetLocals, api.LocalsRequest{Scope: c.scope})
 		return api.PageOf(list.Variables, page), err
 	case c.value.Expr == "":
-		return api.PageOf(c.value.Children, page), nil
+		return childrenOf(*c.value, page), nil
 	case !c.value.Indexed:
-		v, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: c.scope, Expr: c.value.Expr})
-		return api.PageOf(v.Children, page), err
+		v, err := readHit(ctx, a, api.Eval, api.EvalRequest{Scope: c.scope, Expr: c.value.Expr})
+		return childrenOf(v, page), err
 	}
 	var children []api.Variable
 	for { // the fleet may answer with less than was asked for
 		rest := api.Page{Start: page.Start + len(children), Count: min(page.Count-len(children), api.MaxPage)}
-		v, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: c.scope, Expr: c.value.Expr, Page: rest})
-		children = append(children, v.Children...)
+		v, err := readHit(ctx, a, api.Eval, api.EvalRequest{Scope: c.scope, Expr: c.value.Expr, Page: rest})
+		children = append(children, childrenOf(v, api.Page{})...)
 		if err != nil || len(v.Children) == 0 || len(children) >= page.Count || int64(page.Start+len(children)) >= v.Len {
 			return children, err
 		}
 	}
+}
+
+// childrenOf gives each the basis of the value, which was judged with them. An editor shows them apart from it.
+func childrenOf(v api.Variable, page api.Page) []api.Variable {
+	children := api.PageOf(v.Children, page)
+	for i := range children {
+		children[i].Basis = v.Basis
+	}
+	return children
 }
 
 func (a *adapter) view(scope api.Scope, v api.Variable) protocol.Variable {
@@ -181,7 +190,7 @@ func (a *adapter) evaluate(ctx context.Context, arguments protocol.EvaluateArgum
 	if a.stop == nil {
 		return nil, errRunning
 	}
-	v, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: scope, Expr: arguments.Expression, Page: api.Page{OneLine: arguments.Context == "clipboard"}})
+	v, err := readHit(ctx, a, api.Eval, api.EvalRequest{Scope: scope, Expr: arguments.Expression, Page: api.Page{OneLine: arguments.Context == "clipboard"}})
 	if err != nil {
 		return nil, err
 	}
@@ -190,7 +199,7 @@ func (a *adapter) evaluate(ctx context.Context, arguments protocol.EvaluateArgum
 	case "hover":
 		v.Value = shorten(v.Value, longestHover)
 	case "clipboard": // it was shown with its mark, and is copied to be used
-		v.Inferred = false
+		v.Inferred, v.Basis = false, ""
 	}
 	view := a.view(scope, v)
 	return protocol.EvaluateResponseBody{Result: view.Value, Type: view.Type, VariablesReference: view.VariablesReference, IndexedVariables: view.IndexedVariables}, nil
@@ -205,7 +214,11 @@ func (a *adapter) setVariable(ctx context.Context, arguments protocol.SetVariabl
 	if target == "" {
 		return nil, fmt.Errorf("%s cannot be set", arguments.Name)
 	}
-	v, err := api.Set.Call(ctx, a.session.Client, api.SetRequest{Scope: c.scope, Target: target, Value: arguments.Value})
+	request := api.SetRequest{Scope: c.scope, Target: target, Value: arguments.Value}
+	if a.inSnapshot() {
+		return a.setInCopy(ctx, request)
+	}
+	v, err := api.Set.Call(ctx, a.session.Client, request)
 	if err != nil {
 		return nil, err
 	}

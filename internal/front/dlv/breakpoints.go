@@ -45,6 +45,8 @@ type breakpointView struct {
 
 	Cond, HitCond        string
 	HitCondPerG          bool
+	WatchExpr            string
+	WatchType            int
 	LoadArgs, LoadLocals *loadConfig
 }
 
@@ -163,7 +165,7 @@ func (s *session) arm(ctx context.Context, b *breakpoint, view breakpointView) e
 	if spec.Stops() {
 		s.Log.Findings(client.PauseWarnings(ctx, s.rpc))
 	}
-	set, err := s.fleet.Break(ctx, spec)
+	set, err := s.fleet.Break(ctx, client.WithCheckpoints(spec))
 	if err != nil {
 		return err
 	}
@@ -333,6 +335,10 @@ func (s *session) toggleBreakpoint(ctx context.Context, in reference) (any, erro
 }
 
 func (s *session) clearBreakpoint(ctx context.Context, in reference) (any, error) {
+	if view := s.watchpoint.view; s.isWatchpoint(in) {
+		s.watchpoint = watchpoint{}
+		return object{"Breakpoint": view}, nil
+	}
 	b, err := s.find(in)
 	if err == nil {
 		err = s.disarm(ctx, b.fleetID)
@@ -360,6 +366,9 @@ func (s *session) listBreakpoints(ctx context.Context, _ any) (any, error) {
 	views := []breakpointView{}
 	for _, b := range s.breakpoints {
 		views = append(views, b.breakpointView)
+	}
+	if s.isWatching() {
+		views = append(views, s.watchpoint.view)
 	}
 	return object{"Breakpoints": views}, nil
 }

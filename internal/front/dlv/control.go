@@ -27,6 +27,9 @@ type stop struct {
 	selected   goroutine
 	stacks     map[int64]stack    // by goroutine, as they are asked for
 	goroutines []client.Goroutine // by rising id, once they are asked for
+	// These are of a private step. The news is its basis in words, after what it would have written.
+	basis api.Basis
+	news  string
 }
 
 type state struct {
@@ -35,7 +38,8 @@ type state struct {
 	SelectedGoroutine *goroutine `json:"currentGoroutine,omitempty"`
 	Threads           []thread
 	NextInProgress    bool
-	Exited            bool `json:"exited"`
+	Exited            bool   `json:"exited"`
+	When              string // the place in a recording, which Delve prints after each command
 }
 
 type thread struct {
@@ -54,7 +58,7 @@ func (s *session) state() state {
 		return stateAt(thread{ID: threadID})
 	}
 	now := stateAt(s.stop.thread)
-	now.SelectedGoroutine = new(s.stop.selected)
+	now.SelectedGoroutine, now.When = new(s.stop.selected), s.stop.news
 	return now
 }
 
@@ -122,7 +126,14 @@ func (s *session) getEvents(ctx context.Context, _ any) (any, error) {
 func (s *session) run(ctx context.Context, in command) (state, error) {
 	switch in.Name {
 	case "continue", "directionCongruentContinue":
+		if s.isWatching() {
+			return s.runToWrite(ctx, false)
+		}
 		return s.resume(ctx)
+	case "rewind":
+		return s.rewind(ctx)
+	case "reverseNext", "reverseStep", "reverseStepOut":
+		return s.stepBack(ctx, in.Name == "reverseStepOut")
 	case "next":
 		return s.step(ctx, api.StepOver)
 	case "step":
@@ -212,10 +223,10 @@ func (s *session) step(ctx context.Context, kind api.StepKind) (_ state, err err
 	switch {
 	case s.stop == nil:
 		return state{}, errRunning
-	case s.stop.number == 0:
-		return state{}, errors.New("this is a snapshot, whose request has gone on; continue to the next one")
 	case s.stop.hit == "" || s.stop.selected.ID != s.stop.thread.GoroutineID:
 		return state{}, errors.New("only the goroutine that has hit a breakpoint can be stepped")
+	case s.inSnapshot():
+		return s.stepCopy(ctx, api.CopyStepRequest{Scope: s.stop.scope(), Kind: kind})
 	}
 	if err := s.checkStop(ctx); err != nil {
 		return state{}, err
@@ -237,9 +248,9 @@ func (s *session) step(ctx context.Context, kind api.StepKind) (_ state, err err
 	return s.state(), err
 }
 
-// halt pauses the fleet, unless the session takes snapshots or another client has a stop. It has then only ended the wait.
+// halt pauses the fleet, unless the session takes snapshots or is in one, or another client has a stop. It has then only ended the wait.
 func (s *session) halt(ctx context.Context) (state, error) {
-	if s.Snapshot {
+	if s.Snapshot || s.inSnapshot() {
 		return s.state(), nil
 	}
 	if fleet, err := s.fleet.State(ctx); err == nil && s.isAtOtherGroup(fleet) {
@@ -262,12 +273,7 @@ func (s *session) arrive(ctx context.Context, fleet api.FleetState) (state, erro
 	}
 	s.fleet.Shows(hit)
 	s.lastStoppedBy = hit.Breakpoint
-	t := s.threadAt(*hit, s.sumOf(ctx, *hit))
-	for _, result := range hit.Returned {
-		t.ReturnValues = append(t.ReturnValues, asLine(result))
-	}
-	s.stop.hit, s.stop.process, s.stop.thread = hit.ID, hit.Process, t
-	s.stop.selected = goroutine{ID: hit.Goroutine, CurrentLoc: t.location, UserCurrentLoc: t.location, ThreadID: threadID}
+	s.placeAt(ctx, *hit)
 	if hit.Note != "" || hit.Warning != "" {
 		s.Log.Hit(*hit)
 	}
@@ -276,6 +282,16 @@ func (s *session) arrive(ctx context.Context, fleet api.FleetState) (state, erro
 		s.stop.thread.Breakpoint, s.stop.thread.BreakpointInfo = b.show(*hit), s.infoFor(ctx, b)
 	}
 	return s.state(), nil
+}
+
+// placeAt puts the stop's thread at a hit.
+func (s *session) placeAt(ctx context.Context, hit api.Hit) {
+	t := s.threadAt(hit, s.sumOf(ctx, hit))
+	for _, result := range hit.Returned {
+		t.ReturnValues = append(t.ReturnValues, asLine(result))
+	}
+	s.stop.hit, s.stop.process, s.stop.thread = hit.ID, hit.Process, t
+	s.stop.selected = goroutine{ID: hit.Goroutine, CurrentLoc: t.location, UserCurrentLoc: t.location, ThreadID: threadID}
 }
 
 // sumOf returns that of a hit's file, if the user's copy is in another folder and the build tells.

@@ -31,7 +31,7 @@ type Server struct {
 	Log   *render.Printer
 	Group string
 	Mine  bool
-	// Snapshot makes breakpoints hold nobody. It is off because an editor's user expects to step and to set variables.
+	// Snapshot makes breakpoints hold nobody. It is off because an editor's user expects `set` to change the real request.
 	// Turn it on for a fleet that others use. See journal/switches.md.
 	Snapshot bool
 	// AlwaysReady is as in api.BreakpointSpec.
@@ -72,6 +72,7 @@ type session struct {
 	stop          *stop      // nil while the client has nothing to read
 	lastStoppedBy int        // the fleet's number of the breakpoint whose hit was last shown
 	breakpoints   []*breakpoint
+	watchpoint    watchpoint
 	cleared       []int // the fleet's numbers of those that are gone, whose hits may yet come
 	lastID        int
 	paths         client.Paths

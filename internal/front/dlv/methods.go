@@ -43,6 +43,7 @@ func (s *session) methods() map[string]method {
 
 		"FindLocation":     takes(s.findLocation),
 		"CreateBreakpoint": takes(s.createBreakpoint),
+		"CreateWatchpoint": takes(s.createWatchpoint),
 		"AmendBreakpoint":  takes(s.amendBreakpoint),
 		"ToggleBreakpoint": takes(s.toggleBreakpoint),
 		"ClearBreakpoint":  takes(s.clearBreakpoint),
@@ -68,9 +69,9 @@ func (s *session) methods() map[string]method {
 		// A client halts a server that has several clients as it connects, and offers to kill a process that was attached to.
 		"IsMulticlient":             always(object{"IsMulticlient": false}),
 		"AttachedToExistingProcess": always(object{"Answer": false}),
-		"Detach":                    always(object{}), // it ends the session, and never a service
-		"CancelNext":                always(object{}), // no step outlasts its command
-		"Recorded":                  always(object{"Recorded": false}),
+		"Detach":                    always(object{}),                 // it ends the session, and never a service
+		"CancelNext":                always(object{}),                 // no step outlasts its command
+		"Recorded":                  always(object{"Recorded": true}), // or else clients do not offer to go backward, as a snapshot can
 		"FollowExecEnabled":         always(object{"Enabled": false}),
 		"ProcessPid":                always(object{"Pid": 0}),            // a client must not signal its own machine's process of that number
 		"FunctionReturnLocations":   always(object{"Addrs": []uint64{}}), // so `trace` shows calls, and not returns

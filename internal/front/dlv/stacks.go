@@ -79,7 +79,7 @@ func (s *session) stackOf(ctx context.Context, goroutine int64) (stack, error) {
 	if scope.Hit == "" || goroutine != s.stop.thread.GoroutineID {
 		scope.Process, scope.Goroutine = s.stop.process, goroutine
 	}
-	read, err := api.GetStack.Call(ctx, s.rpc, client.StackOf(scope))
+	read, err := readHit(ctx, s, api.GetStack, client.StackOf(scope))
 	if err == nil {
 		s.stop.stacks[goroutine] = stack{scope, read.Frames, render.Outline(read.Frames, s.LibraryFrames)}
 	}
@@ -127,6 +127,9 @@ func (s *session) frames(ctx context.Context, in stackRequest) ([]stackframe, er
 		if row.Label == "" {
 			frame.location = s.locationOf(found.frames[row.Frame])
 			s.compareSource(ctx, found.frames[row.Frame], frame.File)
+		}
+		if mark := render.BasisMark(s.stop.basis); mark != "" && i == 0 && found.scope.Goroutine == 0 { // editors do not show When
+			frame.Function = object{"name": fmt.Sprint(frame.Function["name"], mark)}
 		}
 		if in.Cfg != nil {
 			request := listRequest{evalScope{GoroutineID: in.ID, Frame: i}, *in.Cfg}

@@ -32,7 +32,7 @@ func (s *session) read(ctx context.Context, scope api.Scope, expr string, first 
 	limits := api.RawLimits{
 		Pointers: config.FollowPointers, Levels: config.MaxVariableRecurse, Bytes: config.MaxStringLen, Elements: config.MaxArrayValues, Fields: config.MaxStructFields,
 	}
-	return api.Eval.Call(ctx, s.rpc, api.EvalRequest{Scope: scope, Expr: expr, Page: api.Page{Start: first, Raw: &limits}})
+	return readHit(ctx, s, api.Eval, api.EvalRequest{Scope: scope, Expr: expr, Page: api.Page{Start: first, Raw: &limits}})
 }
 
 // restOf matches `m[64:]`, by which Delve's clients ask for the later entries of a map. Go cannot slice one.
@@ -68,10 +68,10 @@ func (s *session) readAll(ctx context.Context, scope api.Scope, listed []api.Var
 				if err != nil {
 					whole = api.Variable{Unavailable: true, Value: err.Error()}
 				}
-				whole.Name, whole.Argument = v.Name, v.Argument
+				whole.Name, whole.Argument, whole.Expr = v.Name, v.Argument, v.Expr
 				v = whole
 			}
-			views[i] = convert(v)
+			views[i] = s.withBasis(ctx, scope, v.Expr, v)
 			return nil
 		})
 	}
@@ -91,7 +91,7 @@ func (s *session) variables(ctx context.Context, in listRequest, arguments bool)
 	} else if err != nil {
 		return nil, err
 	}
-	list, err := api.GetLocals.Call(ctx, s.rpc, api.LocalsRequest{Scope: scope})
+	list, err := readHit(ctx, s, api.GetLocals, api.LocalsRequest{Scope: scope})
 	return s.readAll(ctx, scope, slices.DeleteFunc(list.Variables, func(v api.Variable) bool { return v.Argument != arguments }), in.Cfg), err
 }
 
@@ -120,7 +120,7 @@ func (s *session) eval(ctx context.Context, in evalRequest) (any, error) {
 	if v.Inferred { // `print` does not show the name, which has the mark of any value but a number
 		s.Log.Warnf("Note: %s is inferred from optimised code, so in rare cases it is wrong.", in.Expr)
 	}
-	return object{"Variable": convert(v)}, err
+	return object{"Variable": s.withBasis(ctx, scope, in.Expr, v)}, err
 }
 
 type setRequest struct {
@@ -130,8 +130,18 @@ type setRequest struct {
 
 func (s *session) set(ctx context.Context, in setRequest) (any, error) {
 	scope, _, err := s.frameAt(ctx, in.Scope)
-	if err == nil {
-		_, err = api.Set.Call(ctx, s.rpc, api.SetRequest{Scope: scope, Target: in.Symbol, Value: in.Value})
+	if err != nil {
+		return nil, err
+	}
+	request := api.SetRequest{Scope: scope, Target: in.Symbol, Value: in.Value}
+	if !s.inSnapshot() {
+		_, err = api.Set.Call(ctx, s.rpc, request)
+		return object{}, err
+	}
+	step, err := client.Outlast(ctx, s.rpc, api.StepCopy, request.InCopy())
+	if selected := s.stop.selected; err == nil {
+		s.arriveInCopy(ctx, api.StepSet, step)
+		s.stop.selected = selected
 	}
 	return object{}, err
 }

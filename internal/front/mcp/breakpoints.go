@@ -83,10 +83,10 @@ func (a *agent) setBreakpoint(u use, in breakInput) error {
 		return fmt.Errorf("the kind is snapshot, capture, log or stop, and not %.40q", in.Kind)
 	}
 	if spec.Role() == api.RoleDebug && !a.AllowHolds {
-		return errors.New("the user has not allowed you to hold the fleet; take a snapshot, which reads like a stop")
+		return errors.New("the user has not allowed you to hold the fleet; take a snapshot, which reads and steps like a stop")
 	}
 	client.Locate(&spec)
-	set, err := u.session.Break(u.ctx, spec)
+	set, err := u.session.Break(u.ctx, client.WithCheckpoints(spec))
 	if err == nil {
 		a.followers.Store(set.ID, &follower{seen: map[string]bool{}})
 		u.out.Breakpoint(set)

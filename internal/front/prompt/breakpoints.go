@@ -36,9 +36,13 @@ func (p *prompt) trace(ctx context.Context, args string) error {
 
 func (p *prompt) setBreakpoint(ctx context.Context, args string, spec api.BreakpointSpec) error {
 	args, condition := cutCondition(args)
-	words, err := parse(breakpointFlags(&spec), args, 2)
+	flags := breakpointFlags(&spec)
+	words, err := parse(flags, args, 2)
 	if err != nil {
 		return err
+	}
+	if !flags.Changed("checkpoints") {
+		spec = client.WithCheckpoints(spec)
 	}
 	if condition != "" {
 		spec.Condition = condition

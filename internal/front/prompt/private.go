@@ -11,9 +11,8 @@ import (
 )
 
 // readsSnapshot reports whether a snapshot is selected, and no stop of the user's own waits for the steps.
-// An editor's console leaves steps to the editor.
 func (p *prompt) readsSnapshot(ctx context.Context) (bool, error) {
-	if _, path := api.CutPath(p.scope.Hit); path == "" && (p.driver != nil || p.session.Holds(p.shown)) {
+	if _, path := api.CutPath(p.scope.Hit); path == "" && p.session.Holds(p.shown) {
 		return false, nil
 	}
 	return client.IsSnapshot(ctx, p.rpc, p.scope.Hit)
@@ -31,13 +30,13 @@ func (p *prompt) isInCopy(ctx context.Context) (bool, error) {
 
 // stepCopy takes a private step so many times from the selected hit, and selects where each ends.
 func (p *prompt) stepCopy(ctx context.Context, request api.CopyStepRequest, count int) error {
-	before, err := api.GetStack.Call(ctx, p.rpc, api.StackRequest{Hit: p.scope.Hit})
+	before, err := client.Outlast(ctx, p.rpc, api.GetStack, api.StackRequest{Hit: p.scope.Hit})
 	if err != nil {
 		return err
 	}
 	for from := *before.Hit; count > 0; count-- {
 		request.Hit = from.ID
-		step, err := api.StepCopy.Call(ctx, p.rpc, request)
+		step, err := client.Outlast(ctx, p.rpc, api.StepCopy, request)
 		if err != nil {
 			return err
 		}

@@ -9,16 +9,28 @@ import (
 // CopyStep writes the end of a private step of some kind.
 func (p *Printer) CopyStep(kind api.StepKind, step api.CopyStep) {
 	h := step.Hit
-	for _, out := range step.Output {
-		p.output(out)
-	}
-	if kind != api.StepSet {
+	if p.CopyOutput(step); kind != api.StepSet {
 		spans := []span{marked.of("Stepped"), plain.of(": "), strong.of("%s", Function(h.Function)), plain.of(" at %s in ", Position(h.File, h.Line))}
 		p.line(append(spans, service.of("%s", h.Process), lineInferred(h.LineInferred))...)
 		if len(h.Returned) > 0 {
 			p.Linef("%s", Returned(&h))
 		}
 	}
+	p.CopyChange(kind, step)
+	if p.lineBasis(h); h.Note != "" {
+		p.Warnf("Note: %s.", h.Note)
+	}
+}
+
+// CopyOutput writes what the services would have written during a private step.
+func (p *Printer) CopyOutput(step api.CopyStep) {
+	for _, out := range step.Output {
+		p.output(out)
+	}
+}
+
+// CopyChange writes what a what-if has assigned, or what the statement at a write does.
+func (p *Printer) CopyChange(kind api.StepKind, step api.CopyStep) {
 	switch was, now := step.Was, step.Now; {
 	case kind == api.StepSet && now != nil:
 		p.Linef("%s = %s", now.Name, now.Value)
@@ -28,23 +40,28 @@ func (p *Printer) CopyStep(kind api.StepKind, step api.CopyStep) {
 	case was != nil:
 		p.Linef("This statement writes %s, which is %s", was.Name, Marked(*was))
 	}
-	if p.lineBasis(h); h.Note != "" {
-		p.Warnf("Note: %s.", h.Note)
-	}
 }
 
 // GoOn says how to name a private step.
 func (p *Printer) GoOn(h api.Hit) { p.line(faint.of("Read it or go on with --hit %s", h.ID)) }
 
-// lineBasis says how a private step's line is known.
-func (p *Printer) lineBasis(h api.Hit) {
+// LineBasis says how a private step's line is known.
+func LineBasis(h api.Hit) string {
 	switch h.Basis {
 	case api.Happened:
-		p.line(faint.of("Happened: the real request came to this line."))
+		return "Happened: the real request came to this line."
 	case api.Predicted:
-		p.Warnf("Predicted: the real request may differ from where it %s.", h.Edge)
+		return "Predicted: the real request may differ from where it " + h.Edge + "."
 	default:
-		p.Warnf("What-if: this follows from your `set`.")
+		return "What-if: this follows from your `set`."
+	}
+}
+
+func (p *Printer) lineBasis(h api.Hit) {
+	if h.Basis == api.Happened {
+		p.line(faint.of("%s", LineBasis(h)))
+	} else {
+		p.Warnf("%s", LineBasis(h))
 	}
 }
 

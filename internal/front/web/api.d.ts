@@ -2,15 +2,16 @@
 
 interface User { name: string; role: string; groups?: string }
 interface Hold { owner: string; reason: string; expires: string }
+type Basis = "happened" | "earlier" | "predicted" | "what-if";
 interface Hit {
   id: string; breakpoint: number; process: string; group: string; host: string;
   file: string; line: number; function: string; owner: string;
   kind: "stop" | "capture" | "log" | "snapshot" | "step" | "undecided"; time: string; message?: string; inferred?: boolean; note?: string; warning?: string; trace?: string;
-  returned?: Variable[]; not_allowed?: boolean; error?: string; passes?: number; until?: string;
+  returned?: Variable[]; not_allowed?: boolean; error?: string; passes?: number; until?: string; basis?: Basis; edge?: string;
 }
 interface FleetState {
   version: number; state: "running" | "paused"; stop: number;
-  hit: Hit | null; stepped_from?: string; queued: number; sets?: number; holds?: Hold[]; notice?: string; lag_warning?: string;
+  hit: Hit | null; stepped_from?: string; queued: number; sets?: number; holds?: Hold[]; notice?: string; kept_stop?: string; kept?: Hit; lag_warning?: string;
 }
 interface Readiness { only_in_windows?: boolean; always?: boolean; windows?: { user: string }[] }
 interface Clock { rate: number; lag_seconds: number; brake?: string; stops_off?: string; learning?: boolean; catching_up?: boolean; repaying?: boolean; lag_warning?: string }
@@ -29,7 +30,7 @@ interface Breakpoint {
   hit_condition?: string; unarmed?: { process: string; reason: string }[]; unreached?: string[]; warning?: string;
 }
 interface Variable {
-  name: string; type: string; value: string; unavailable?: boolean; inferred?: boolean; expr?: string;
+  name: string; type: string; value: string; unavailable?: boolean; inferred?: boolean; basis?: Basis; expr?: string;
   len?: number; indexed?: boolean; nested?: boolean; children?: Variable[];
 }
 interface Frame {
@@ -62,8 +63,10 @@ interface Cursor { index: number; hit: string }
 interface HitFilter { breakpoint?: number; owner?: string; group?: string; process?: string; trace?: string; kind?: string; before?: number }
 interface HitList { hits: Hit[] | null; next: Cursor; indexes?: number[]; older?: number; restarted?: boolean; incomplete?: string; notes?: string[] }
 interface BreakpointSpec {
-  group: string; location: string; condition?: string; times?: number; snapshot?: boolean; capture?: boolean; record?: number; log?: string; mine?: boolean;
+  group: string; location: string; condition?: string; times?: number; snapshot?: boolean; checkpoints?: boolean; capture?: boolean; record?: number; log?: string; mine?: boolean;
 }
+interface Output { kind: "log" | "send" | "file"; process: string; to: string; text: string; omitted?: number }
+interface CopyStep { hit: Hit; output?: Output[]; was?: Variable; now?: Variable }
 
 // Each method's request and reply.
 interface Methods {
@@ -80,6 +83,10 @@ interface Methods {
   calls: [Scope, { calls: LoggedCall[]; notes?: string[] }];
   clear: [{ id: number }, object];
   hits: [HitFilter & { back: true; after?: Cursor; latest: number; undecided: boolean }, HitList];
+  step: [{ kind: string; stop: number }, FleetState];
+  continue: [{ stop: number; keep: boolean }, FleetState];
+  "end-session": [object, object];
+  "step-copy": [Scope & { kind: string; group?: string; location?: string; expr?: string; value?: string; back?: boolean }, CopyStep];
   stack: [Scope, Stack];
   steps: [{ hit: string }, { steps: Hit[] }];
   tree: [Scope, Call];

@@ -30,6 +30,8 @@ interface Session {
   isLost?: boolean;
   /** Why the last hold ended. */
   ending?: string;
+  /** The stop that was kept as a snapshot then. */
+  keptStop?: string;
   /** The addresses of all coordinators, and when to ask for them again. */
   coordinators?: string[];
   coordinatorsDue?: number;

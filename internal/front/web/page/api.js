@@ -17,6 +17,32 @@ export const loggedIn = () => localStorage.getItem(secretKey) !== null;
 
 export const logOut = () => localStorage.removeItem(secretKey);
 
+/** A tab becomes a session with the first thing that could hold the fleet. The id outlasts a reload, and ends with the tab. */
+const sessionKey = "lull-session";
+
+export const isSession = () => sessionStorage.getItem(sessionKey) !== null;
+
+/** Ends the tab's stops and its hold now, and not once the coordinator misses it. */
+export async function leaveSession() {
+  if (isSession()) {
+    await callInSession("end-session", {}, AbortSignal.timeout(3000)).catch(() => {}); // the coordinator then ends it by itself
+    sessionStorage.removeItem(sessionKey);
+  }
+}
+
+/**
+ * Makes a call whose breakpoint or hold ends if this tab stops calling.
+ * @template {keyof Methods} Name
+ * @param {Name} name
+ * @param {Methods[Name][0]} request
+ * @param {AbortSignal} [signal]
+ */
+export function callInSession(name, request, signal) {
+  const id = sessionStorage.getItem(sessionKey) ?? crypto.randomUUID();
+  sessionStorage.setItem(sessionKey, id);
+  return call(name, request, signal, { "Lull-Session": id });
+}
+
 /** @param {string} ticket */
 export function logIn(ticket) {
   const secret = secretOf(ticket.trim());
@@ -54,6 +80,9 @@ class CallError extends Error {
  */
 export const isPassing = (error) => error instanceof CallError && [0, conflict, 421, 502, 503, 504].includes(error.status);
 
+/** @param {unknown} error */
+export const isUnavailable = (error) => isPassing(error) && /** @type {CallError} */ (error).status !== conflict;
+
 /**
  * Reports whether a call that failed may have taken effect.
  * @param {unknown} error
@@ -70,15 +99,16 @@ export const coordinatorTime = () => performance.now() + clockOffsetMs;
  * @param {Name} name
  * @param {Methods[Name][0]} request
  * @param {AbortSignal} [signal]
+ * @param {Record<string, string>} [headers]
  * @returns {Promise<Methods[Name][1]>}
  */
-export async function call(name, request, signal) {
+export async function call(name, request, signal, headers) {
   const noAnswer = () => {
     throw new CallError("The coordinator does not answer.", 0);
   };
   const response = await fetch(`api/${name}`, {
     method: "POST",
-    headers: { Authorization: `Bearer ${localStorage.getItem(secretKey)}`, "Content-Type": "application/json", ...(name === "requests" && { "Lull-Polling": "1" }) },
+    headers: { Authorization: `Bearer ${localStorage.getItem(secretKey)}`, "Content-Type": "application/json", ...(name === "requests" && { "Lull-Polling": "1" }), ...headers },
     body: JSON.stringify(request),
     signal,
   }).catch(noAnswer);

@@ -1,7 +1,9 @@
 // The links to the views, the fleet's state, and the user.
 
+import { link } from "./address.js";
 import { coordinatorTime } from "./api.js";
 import { el } from "./dom.js";
+import { continueButton, holdingFailure } from "./holding.js";
 import { leave, session } from "./session.js";
 import { count, duration, position, sentence } from "./text.js";
 
@@ -11,7 +13,7 @@ const tabs = [["", "Fleet"], ["code", "Code"], ["hits", "Hits"], ["requests", "R
 const lastAddresses = new Map(tabs.map(([view]) => [view, `#/${view}`]));
 
 /** A user who goes to another view has read why the last hold ended. */
-const forgetEnding = () => { session.ending = undefined; };
+const forgetEnding = () => { session.ending = session.keptStop = undefined; };
 
 export function header() {
   const { user, state, isLost, ending } = session;
@@ -41,7 +43,7 @@ function outage() {
 }
 
 /** @param {FleetState} state @param {string | undefined} ending why the last hold ended */
-function describe({ state, hit, holds = [], queued, notice }, ending) {
+function describe({ state, hit, holds = [], queued, notice, kept_stop: kept = session.keptStop }, ending) {
   const remark = notice ? sentence(notice) : ending;
   return [
     pill(state, state === "paused" ? "Paused" : "Running"),
@@ -51,6 +53,8 @@ function describe({ state, hit, holds = [], queued, notice }, ending) {
         el("span", { className: "hold", title: reason }, " held by ", el("b", "", owner), !hit && ` (${reason})`, " for up to ",
           el("time", { dateTime: expires }, duration((Date.parse(expires) - coordinatorTime()) / 1000)))),
       queued > 0 && el("span", "faint", ` ${count(queued, "more hit")} queued`),
-      remark && el("span", "warning", ` ${remark}`)),
+      remark && el("span", "warning", ` ${remark}`),
+      remark && kept && [" ", el("a", { href: link("hit", kept) }, "Open the kept stop")]),
+    holdingFailure(), continueButton(),
   ];
 }

@@ -4,6 +4,8 @@ import { address, here, link, numberIn } from "./address.js";
 import { call } from "./api.js";
 import { callTimeline, callTree } from "./calls.js";
 import { el } from "./dom.js";
+import { liveControls } from "./holding.js";
+import { copyControls, lineBasis, outputPanel, snapshotOf } from "./private.js";
 import { globalsTab, goroutinesTab } from "./processes.js";
 import { ask, askAt, read } from "./readings.js";
 import { moment, session } from "./session.js";
@@ -48,9 +50,15 @@ function queryFor(id, step = "") {
 /** Returns the address of the stop, once it has come to a hit. @param {Hit} hit @param {string} stop at which its steps began */
 const stopLink = (hit, stop) => link("stop", stop, queryFor(hit.id, hit.id === stop ? "" : hit.id));
 
+/** A private step takes the place of the last in the history, so that Back leaves the snapshot. @type {import("./private.js").Place} */
+const placeOfSteps = {
+  current: () => (address().view === "hit" ? address().subject : ""),
+  open: (id) => location.replace(link("hit", id, { ...queryFor(id), goroutine: "", process: "" })),
+};
+
 /** @param {Context} context */
 const callsTab = (context) => panel("Finished calls", el("span", "faint", "kept if the breakpoint picks its requests"),
-  show(askAt({ ...context, scope: { hit: context.scope.hit } }, "calls", "calls", {}), callTimeline));
+  show(askAt({ ...context, scope: { hit: snapshotOf(context.scope.hit) } }, "calls", "calls", {}), callTimeline));
 
 /** @type {Map<string, (context: Context, processes: string[]) => Content>} */
 const otherTabs = new Map(Object.entries({ calls: callsTab, goroutines: goroutinesTab, globals: globalsTab }));
@@ -78,8 +86,9 @@ export function stopView(id) {
 
 /** @param {string} id */
 export function hitView(id) {
-  if (!record.steps.some((step) => step.id === id) && record.name !== id) {
-    record = { name: id, steps: [] };
+  const snapshot = snapshotOf(id);
+  if (!record.steps.some((step) => step.id === snapshot) && record.name !== snapshot) {
+    record = { name: snapshot, steps: [] };
   }
   return id ? draw(record.name, id, false) : stopView("");
 }
@@ -114,6 +123,7 @@ function draw(name, id, isGone) {
     show({ ...reading, error: goroutine ? reading.error : undefined }, (shown) => request(`${name} ${JSON.stringify(start)}`, shown, start, isStepOver));
   return el("div", { id: "hit" },
     stack.hit && heading(stack.hit, isOld && stack.live ? "This is how it was last seen." : situation(stack, name)),
+    stack.hit && lineBasis(stack.hit),
     own.error && failure(own.error),
     name !== "stop" && address().query.step &&
       el("p", "warning", "This address is of a later step, which is over and was not stored. Here is the stop at which the steps began."),
@@ -121,15 +131,20 @@ function draw(name, id, isGone) {
     el("div", "tabs",
       tabs(tab, goroutine ? `Goroutine ${goroutine} of ${process}` : "", stack.live || Boolean(stack.snapshot)),
       stack.snapshot && name !== "stop" && stepLinks(id)),
+    stack.live ? liveControls(id) : stack.snapshot && controls(id, goroutine ? 0 : lastRead),
     el("div", { className: "reading", ariaBusy: String(isGone) }, body));
 }
+
+/** @param {string} id of a snapshot or a private step @param {number} frame */
+const controls = (id, frame) => (address().view === "hit" ? copyControls(placeOfSteps, frame, record.steps.length > 1 && id === snapshotOf(id))
+  : el("p", "", el("a", { href: link("hit", id) }, "Open the kept stop"), " to step on in a private copy."));
 
 /** @param {Shown} stack @param {string} name */
 function situation({ hit, live, running }, name) {
   const now = session.state?.hit;
   const follow = name !== "stop" && now && now.owner === hit?.owner && (live || hit.kind === "stop" && now.kind === "step");
   return [
-    live ? "The request is stopped here. " : "A recording: it holds up no request. ",
+    live ? "The request is stopped here. " : hit?.basis ? "A private copy: it holds up no request. " : "A recording: it holds up no request. ",
     running && "Other goroutines ran while it was copied, so shared objects may be of different moments. ",
     name === "stop" && "This view follows each step and stop. ",
     follow && el("a", { href: link("stop", "", queryFor("")) }, `Follow ${now.owner}'s steps`),
@@ -168,7 +183,7 @@ function stepLinks(id) {
   const at = steps.findIndex((step) => step.id === id);
   /** @param {number} to @param {string} text */
   const stepLink = (to, text) => el("a", { className: "button small", href: link("hit", steps[to]?.id ?? id, queryFor(steps[to]?.id ?? id)), ariaDisabled: String(!steps[to]) }, text);
-  return steps.length > 1 && el("div", { id: "steps" }, stepLink(at - 1, "← Back"), ` Step ${at} of ${steps.length - 1} `, stepLink(at + 1, "Forward →"));
+  return steps.length > 1 && at >= 0 && el("div", { id: "steps" }, stepLink(at - 1, "← Back"), ` Step ${at} of ${steps.length - 1} `, stepLink(at + 1, "Forward →"));
 }
 
 /**
@@ -200,14 +215,15 @@ function request(slot, stack, start, isStepOver) {
   const index = pickedFrame(stack, start);
   const frame = frames.at(index);
   lastRead = isStepOver ? lastRead : index;
-  const tree = askAt({ slot, moment: readAt, scope: { hit: id, ...start } }, "tree", "tree", {});
+  const tree = askAt({ slot, moment: readAt, scope: { hit: start.goroutine ? id : snapshotOf(id), ...start } }, "tree", "tree", {});
   return el("div", "request",
     panel("Stack", null, stackList(frames, index, (to, isPassing) => location[isPassing ? "replace" : "assign"](here({ frame: String(to), of: id === addressedHit() ? "" : id })))),
     el("div", "",
       index !== lastRead ? panel("No frame", null, note("The request has gone on, and the end of a step is not stored.")) : frame && !frame.gap
         ? framePanels(frame, { slot: `${slot} ${frames.length - index} ${frame.function}`, moment: readAt, scope: { hit: id, ...start, frame: index }, isOver: isStepOver }, index === 0 ? hit?.returned : [])
         : panel("No frame", null, note(frame ? gapText(frame) : `This stack has no frame ${index}.`)),
-      panel("Calls of this request", el("span", "faint", "those in flight"), show(tree, callTree))));
+      outputPanel(id),
+      panel("Calls of this request", el("span", "faint", hit?.basis && !start.goroutine ? "those in flight at the snapshot" : "those in flight"), show(tree, callTree))));
 }
 
 /** @param {Frame} frame @param {Context} context @param {Variable[]} returned by the function that a step has just left */

@@ -3,10 +3,10 @@
 import { address, here, link, numberIn } from "./address.js";
 import { call } from "./api.js";
 import { el } from "./dom.js";
-import { read } from "./readings.js";
+import { read, redraw } from "./readings.js";
 import { session } from "./session.js";
 import { clockTime, count, failureAt, position } from "./text.js";
-import { form, inferredMark, kindMark, note, panel, row, show, steady, table } from "./widgets.js";
+import { filterForm, filterOptions, inferredMark, kindMark, note, panel, row, show, steady, table } from "./widgets.js";
 
 const pageSize = 50;
 const everyMs = 500;
@@ -42,6 +42,35 @@ export function readHits(filter, size) {
   return read(`hits ${size} ${JSON.stringify(filter)}`, "", load, { againMs: (found) => (isSearching(found) ? 0 : filter.before ? undefined : everyMs) });
 }
 
+/** The list as it was when the user opened one of its hits. The history's entry has its number. @type {{entry: number, found: Found, scrolled: number, opened: string} | undefined} */
+let left;
+
+/** Returns that, if Back has come to it. */
+const returnedTo = () => (left && history.state?.list === left.entry ? left : undefined);
+
+/** @param {MouseEvent} event @param {Found | undefined} found */
+function noteLeaving(event, found) {
+  const opened = /** @type {Element} */ (event.target).closest("a")?.getAttribute("href");
+  if (found && opened && !event.ctrlKey && !event.metaKey && !event.shiftKey) {
+    left = { entry: performance.now(), found, scrolled: scrollY, opened };
+    history.replaceState({ list: left.entry }, "");
+  }
+}
+
+/** @param {HTMLElement} list */
+function returnToPlace(list) {
+  const kept = returnedTo();
+  if (kept) {
+    scrollTo(0, kept.scrolled);
+    [...list.querySelectorAll("a")].find((a) => a.getAttribute("href") === kept.opened)?.focus({ preventScroll: true });
+  }
+}
+
+function showNewest() {
+  left = undefined;
+  redraw();
+}
+
 /**
  * @param {HitFilter} filter
  * @param {number} size
@@ -49,12 +78,14 @@ export function readHits(filter, size) {
  */
 export function hitList(filter, size, isNarrow = false) {
   const reading = readHits(filter, size);
-  const found = steady("hits", JSON.stringify([filter, Boolean(reading.data)]), reading.data);
+  const kept = size === pageSize ? returnedTo() : undefined;
+  const found = kept?.found ?? steady("hits", JSON.stringify([filter, Boolean(reading.data)]), reading.data);
   const none = found?.older ? "Searching older hits…" : Object.values(filter).some(Boolean) && !isNarrow ? "No hits match." : "No hits yet.";
   return {
     older: found && found.rows.length === size && found.older,
-    remark: found?.rows[0]?.id !== reading.data?.rows[0]?.id && el("span", "faint", "newer ones wait while you pick"),
-    list: el("div", { id: "hits" }, show({ ...reading, data: found }, ({ rows, notes }) => [
+    remark: reading.data && found?.rows[0]?.id !== reading.data.rows[0]?.id &&
+      (kept ? el("button", { className: "small", onclick: showNewest }, "Show newer hits") : el("span", "faint", "newer ones wait while you pick")),
+    list: el("div", { id: "hits", onclick: (event) => noteLeaving(event, size === pageSize ? found : undefined), effect: { on: kept, run: returnToPlace } }, show({ ...reading, data: found }, ({ rows, notes }) => [
       rows.length === 0 ? note(none) : isNarrow ? table([], rows.map(narrowRow)) : table(["Fleet time", "Kind", "Process", "Where", "Owner"], rows.map(wideRow)),
       notes.map((text) => el("p", "warning", `Note: ${text}.`)),
     ])),
@@ -91,8 +122,8 @@ export function hitsView() {
   /** @param {Event} event */
   const onchange = (event) => /** @type {HTMLSelectElement} */ (event.target).form?.requestSubmit();
   return [
-    form({ id: "filter", className: "fields" }, (fields) => location.assign(link("hits", "", fields)),
-      el("label", "field", "Kind", el("select", { name: "kind", value: kind ?? "", onchange }, el("option", { value: "" }, "any"), kinds.map((name) => el("option", "", name)))),
+    filterForm("hits",
+      el("label", "field", "Kind", el("select", { name: "kind", value: kind ?? "", onchange }, filterOptions([["", "any"], ...kinds.map((name) => /** @type {[string, string]} */ ([name, name]))], kind ?? ""))),
       field("breakpoint", "Breakpoint", { type: "number", min: "1" }), field("owner", "Owner"), field("group", "Group"), field("process", "Process"), field("trace", "Trace"),
       el("div", "row",
         el("button", "primary", "Filter"),

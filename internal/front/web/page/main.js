@@ -54,7 +54,7 @@ function view() {
 
 // The second click of a double click would act again, or on whichever button has moved under the pointer.
 addEventListener("click", (event) => {
-  if (event.detail > 1 && /** @type {Element} */ (event.target).closest("button")) {
+  if (event.detail > 1 && /** @type {Element} */ (event.target).closest("button:not(.repeats)")) {
     event.preventDefault();
     event.stopPropagation();
   }

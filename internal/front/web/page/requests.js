@@ -5,13 +5,14 @@ import { el } from "./dom.js";
 import { ask } from "./readings.js";
 import { snapshotButton, snapshotFailure } from "./taking.js";
 import { count, duration, position, shortFunction } from "./text.js";
-import { fold, form, note, panel, row, show, steady, table } from "./widgets.js";
+import { filterForm, filterOptions, fold, note, panel, row, show, steady, table } from "./widgets.js";
 
 /** Each listing asks every host. */
 const everyMs = 5000;
 const listedPlaces = 100;
 const listedAlike = 100;
-const ages = [[0, "any"], [100, "over 100 ms"], [2000, "over 2 s"], [30_000, "over 30 s"]];
+/** @type {[string, string][]} */
+const ages = [["0", "any"], ["100", "over 100 ms"], ["2000", "over 2 s"], ["30000", "over 30 s"]];
 
 export function requestsView() {
   const { older = "0", group = "", mine } = address().query;
@@ -19,8 +20,8 @@ export function requestsView() {
   /** @param {Event} event */
   const onchange = (event) => /** @type {HTMLInputElement} */ (event.target).form?.requestSubmit();
   return [
-    form({ className: "fields" }, (fields) => location.assign(link("requests", "", fields)),
-      el("label", "field", "Age", el("select", { name: "older", value: older, onchange }, ages.map(([ms, text]) => el("option", { value: String(ms) }, String(text))))),
+    filterForm("requests",
+      el("label", "field", "Age", el("select", { name: "older", value: older, onchange }, filterOptions(ages, older, `over ${older} ms`))),
       el("label", "field", "Group", el("input", { name: "group", value: group, spellcheck: false })),
       el("div", "row", el("button", "primary", "Filter"), el("label", "", el("input", { type: "checkbox", name: "mine", checked: Boolean(mine), onchange }), " only mine"))),
     panel("Requests in flight", el("span", "faint", "the oldest first; those that wait alike share a row"), snapshotFailure(),

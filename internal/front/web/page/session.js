@@ -1,6 +1,6 @@
 // Who is logged in, and the fleet's state as the coordinator last gave it.
 
-import { access, call, loggedIn, logOut } from "./api.js";
+import { access, call, callInSession, isSession, leaveSession, loggedIn, logOut } from "./api.js";
 import { drawWith, redraw } from "./readings.js";
 import { sentence } from "./text.js";
 
@@ -37,7 +37,9 @@ function loadAfresh() {
   location.reload();
 }
 
-export function leave() {
+export async function leave() {
+  visit.abort();
+  await leaveSession();
   logOut();
   loadAfresh();
 }
@@ -52,7 +54,7 @@ export async function beginSession() {
   session = {};
   const [{ signal }, own] = [visit, session];
   while (!signal.aborted) {
-    if (!own.state || !document.hidden) {
+    if (!own.state || !document.hidden || isSession()) { // a user hides the tab to send a request
       await watch(own, AbortSignal.any([signal, AbortSignal.timeout(watchLimitMs)])).catch(() => { own.isLost = true; });
       redraw();
     }
@@ -72,14 +74,14 @@ async function watch(own, signal) {
     own.coordinatorsDue = performance.now() + coordinatorsEveryMs;
     call("lead", null, signal).then(({ addresses }) => { own.coordinators = addresses ?? []; }, () => {}); // the watch reports an outage
   }
-  const state = await call("watch", { after: own.isLost ? 0 : own.state?.version ?? 0 }, signal);
+  const state = await (isSession() ? callInSession : call)("watch", { after: own.isLost ? 0 : own.state?.version ?? 0 }, signal);
   if (state.holds || own.state?.holds) {
     own.heldAt = performance.now();
   }
   if (state.holds) {
-    own.ending = undefined;
+    own.ending = own.keptStop = undefined;
   } else if (own.state?.holds || own.ending && state.notice) { // the next snapshot clears the notice, so the page remembers it
-    own.ending = whyEnded(own, state);
+    [own.ending, own.keptStop] = [whyEnded(own, state), state.kept_stop];
   }
   [own.state, own.isLost] = [state, false];
 }

@@ -1,7 +1,7 @@
-// The form that sets a breakpoint, and what came of the last one. The page sets none that holds the fleet until someone continues, since a tab can be forgotten.
+// The form that sets a breakpoint, and what came of the last one. A stop is the tab's own, and ends with it.
 
 import { link } from "./address.js";
-import { call, isInDoubt } from "./api.js";
+import { call, callInSession, isInDoubt } from "./api.js";
 import { kindOf, picks, placeOf, readBreakpoints, warningsOf } from "./breakpoints.js";
 import { el } from "./dom.js";
 import { readHits } from "./hits.js";
@@ -11,10 +11,11 @@ import { clockTime, count } from "./text.js";
 import { failure, form, kindMark, note } from "./widgets.js";
 
 const kinds = [
-  { name: "snapshot", role: "snapshot", times: "1", about: "Copies each of the request's processes whole, and lets the request go on." },
+  { name: "snapshot", role: "snapshot", times: "1", about: "Copies each of the request's processes whole, and lets the request go on. You can then step through the copy." },
   { name: "capture", role: "snapshot", times: "10", about: "Copies the request's stack and its variables, with no pause." },
   { name: "logpoint", role: "snapshot", times: "", about: "Lists a message each time, with no pause." },
   { name: "record", role: "debug", times: "1", about: "Takes a snapshot at each of the next steps. The fleet is paused until the last." },
+  { name: "stop", role: "debug", times: "1", about: "Stops the whole fleet until you continue. If you close this tab, the stop is kept as a snapshot and the fleet goes on." },
 ];
 
 let kind = kinds[0];
@@ -38,10 +39,10 @@ export function breakpointForm(group, place, close) {
     }
     [isSending, refusal] = [true, undefined];
     try {
-      const breakpoint = await call("break", {
+      const breakpoint = await (kind.name === "stop" ? callInSession : call)("break", {
         group: everywhere ? "*" : group, location, condition, log, times: Number(times), record: Number(steps ?? 0),
         mine: requests === "mine", ...(pair && { [requests]: pair }),
-        snapshot: kind.name === "snapshot", capture: kind.name === "capture",
+        snapshot: kind.name === "snapshot", checkpoints: kind.name === "snapshot", capture: kind.name === "capture",
       });
       latest = { breakpoint, wasListed: false };
       close?.();

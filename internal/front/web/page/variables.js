@@ -2,7 +2,7 @@
 
 import { el } from "./dom.js";
 import { askAt, redraw } from "./readings.js";
-import { form, inferredMark, note, show } from "./widgets.js";
+import { basisMark, form, inferredMark, note, show } from "./widgets.js";
 
 /** A string of more bytes than this may be cut short in its line. */
 const shortString = 64;
@@ -69,10 +69,12 @@ export function expressions(context) {
  * @returns {Description}
  */
 function item(context, parent, variable) {
-  const { name, type, value, unavailable, inferred, nested, expr, len = 0 } = variable;
+  const { name, type, value, unavailable, inferred, basis, nested, expr, len = 0 } = variable;
   const isLongString = !nested && !unavailable && expr && len > shortString;
   const text = isLongString ? value.slice(0, longestLine) : value; // the line ends in an ellipsis long before that
-  const line = [el("b", { title: type }, name), el("span", "faint", " = "), el("span", unavailable ? "faint" : "", text), inferred && inferredMark()];
+  // The basis comes before a value that may be cut off at the end of its line.
+  const [before, after] = nested || isLongString ? [basisMark(basis), null] : [null, basisMark(basis)];
+  const line = [el("b", { title: type }, name), before, el("span", "faint", " = "), el("span", unavailable ? "faint" : "", text), inferred && inferredMark(), after];
   if (!nested && !isLongString) {
     return el("div", { key: name, className: "variable" }, line);
   }
@@ -103,9 +105,9 @@ function item(context, parent, variable) {
 function children(context, path, variable, start, pageNumber) {
   const { expr, indexed, len = 0 } = variable;
   /** @param {Variable} read */
-  const draw = ({ children: page = [] }) => {
+  const draw = ({ children: page = [], basis }) => {
     const end = start + page.length;
-    const items = page.map((child) => item(context, path, child));
+    const items = page.map((child) => item(context, path, { ...child, basis })); // they were judged together
     const hasMore = Boolean(indexed) && end < len;
     if (!expr) {
       return [items, (page.length === 0 || hasMore) && note("No expression names this value, so no more of it can be read.")];

@@ -1,5 +1,6 @@
 // Parts that several views have.
 
+import { address, link } from "./address.js";
 import { isPassing } from "./api.js";
 import { el } from "./dom.js";
 import { redraw } from "./readings.js";
@@ -23,6 +24,15 @@ export const kindMark = (kind) => el("span", `kind ${kind}`, kind);
 
 /** It follows a value or a line that lull has worked out from optimised code. */
 export const inferredMark = (text = "inferred") => el("span", { className: "warning", title: "Worked out from optimised code, so in rare cases it is wrong" }, ` (${text})`);
+
+const bases = {
+  earlier: "This is as the snapshot has it, and other goroutines may have changed it since",
+  predicted: "The real request may have had another value",
+  "what-if": "This follows from your change",
+};
+
+/** It follows a value of a private step that is not known to have happened. @param {Basis} [basis] */
+export const basisMark = (basis) => basis && basis !== "happened" && el("span", { className: "warning", title: bases[basis] }, ` (${basis})`);
 
 /** The folds that the user has opened, which stay so when Back returns to them. @type {Set<string>} */
 const openFolds = new Set();
@@ -89,6 +99,51 @@ export function form(properties, submit, ...children) {
   };
   return el("form", { ...properties, onsubmit }, ...children);
 }
+
+/**
+ * Describes a form whose fields are a filter in the address. It shows what is applied, and says so while the user has typed anything else.
+ * @param {string} view
+ * @param {Content[]} children
+ */
+export function filterForm(view, ...children) {
+  /** @param {HTMLFormElement} element */
+  const showApplied = (element) => {
+    const { query } = address();
+    for (const field of element.querySelectorAll("input, select")) {
+      if (field instanceof HTMLInputElement && field.type === "checkbox") {
+        field.checked = Boolean(query[field.name]);
+      } else if (field instanceof HTMLInputElement) {
+        field.value = query[field.name] ?? "";
+      } else if (field instanceof HTMLSelectElement) {
+        field.value = query[field.name] ?? field.options[0].value;
+      }
+    }
+    element.classList.remove("edited");
+  };
+  /** @param {Event} event */
+  const oninput = (event) => /** @type {Element} */ (event.currentTarget).classList.add("edited");
+  /** A link to the same address causes no drawing. @param {MouseEvent} event */
+  const onclick = (event) => {
+    if (event.target instanceof HTMLAnchorElement) {
+      showApplied(/** @type {HTMLFormElement} */ (event.currentTarget));
+    }
+  };
+  /** @param {Record<string, string>} fields @param {HTMLFormElement} element */
+  const submit = (fields, element) => {
+    location.assign(link(view, "", fields));
+    showApplied(element);
+  };
+  return form({ id: "filter", className: "fields", oninput, onclick, effect: { on: location.hash, run: showApplied } }, submit,
+    ...children, el("span", "warning unapplied", "Not applied yet: press Enter."));
+}
+
+/**
+ * Describes the options of a filter. One that only the address has is added, since it is applied too.
+ * @param {[string, string][]} options their values and texts
+ * @param {string} applied
+ */
+export const filterOptions = (options, applied, text = applied) =>
+  [...options, ...(options.some(([value]) => value === applied) ? [] : [[applied, text]])].map(([value, label]) => el("option", { value }, label));
 
 /** @type {Map<string, {question: string, rows: any}>} */
 const steadied = new Map();
