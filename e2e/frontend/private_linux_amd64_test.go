@@ -154,14 +154,16 @@ stepout
 next
 print r.TLS
 next
-rev stepout
 rewind
+next
+rev stepout
 exit
 `, "connect", address)
-	inOrder(t, out, "only in a snapshot", "=>", "cents := 7", "=>", "// QUOTE", "Happened: ", "(dlv) 42\n", `"pricing"  (earlier)`, "No refunds", "more  (earlier)", "10  (earlier)",
-		"Watchpoint cents set", "=>", "return cents", "watchpoint on [cents]", "=>", "// QUOTE", "changes cents from 42 to 43", "Watchpoint cents cleared",
-		"What-if: ", "cents = 1001  (what-if)", "main.quote  (what-if)", "What-if: ", "Happened: ", "(dlv) 42\n", "Values returned:", "43",
-		"Predicted: ", "nil  (predicted)", "main.checkout", "pricing-1 would send", "=>", "cents := 7", "Happened: ")
+	at := func(line int) string { return fmt.Sprintf("=>  %d:", line) }
+	inOrder(t, out, "only in a snapshot", at(quoteLine-1), "Happened: ", at(quoteLine), "(dlv) 42\n", `"pricing"  (earlier)`, "No refunds", "more  (earlier)", "10  (earlier)",
+		"Watchpoint cents set", at(quoteLine+1), "watchpoint on [cents]", "changes cents from 42 to 43", at(quoteLine), "Watchpoint cents cleared",
+		"What-if: ", "cents = 1001  (what-if)", "main.quote  (what-if)", "What-if: ", "Happened: ", "(dlv) 42\n", "Values returned:", "43", at(replyLine),
+		"Predicted: ", "nil  (predicted)", "main.checkout", "pricing-1 would send", at(callLine), "Happened: ", at(quoteLine-1), at(quoteLine), at(quoteLine-1))
 	equal(t, "the price", <-prices, "43")
 }
 
