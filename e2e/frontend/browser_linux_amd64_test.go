@@ -23,7 +23,7 @@ type browser struct {
 	ctx context.Context
 }
 
-func openBrowser(t *testing.T) browser {
+func openBrowser(t testing.TB) browser {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		if path, err = exec.LookPath("google-chrome"); err != nil {
@@ -136,4 +136,9 @@ func (b browser) picture(name string) {
 		return
 	}
 	rig.Check(b.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), rig.Must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot())), 0o644))
+}
+
+// await waits for a script's promise.
+func (b browser) await(script string) {
+	rig.Must(chromedp.Run(b.ctx, chromedp.Evaluate[bool](script, chromedp.EvalAwaitPromise)))
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	delve "github.com/go-delve/delve/service/api"
 	"github.com/go-delve/delve/service/rpc2"
@@ -191,15 +192,44 @@ func TestACodingAgentStepsAPrivateCopy(t *testing.T) {
 	a.use("set_breakpoint", object{"group": "pricing", "location": quoteLocation}, "with checkpoints")
 }
 
-func TestEveryClientKeepsItsPlaceWhenReadersAndTheLeaderAreKilled(t *testing.T) {
+// startShopIn is startShop in a fleet whose daemons the test can harm.
+func startShopIn(t *testing.T, config fleettest.Config) (shop, rig.Fleet) {
 	t.Parallel()
-	fleet := rig.Start(t, fleettest.Config{Hosts: 1, Coordinators: 3})
+	fleet := rig.Start(t, config)
 	s := shop{user{fleet.Admin, rig.Dir(t)}}
 	for _, role := range []string{"pricing", "checkout"} {
 		rig.Must(fleet.Hosts[0].Launch(role, role, rig.Program(rig.Lull(), shopFolder, "--debug-main", "-trimpath"), role, s.dir))
 		rig.Until(t, role+" listens", func() bool { return s.read(role+".address") != "" })
 	}
 	s.awaitMembers()
+	return s, fleet
+}
+
+func TestAHitThatCouldNotStopTheFleetIsSteppedAsASnapshot(t *testing.T) {
+	s, fleet := startShopIn(t, fleettest.Config{Hosts: 2, Proxies: true})
+	fleet.Network.Set(fleet.Hosts[1].Name, fleettest.Conditions{Delay: 8 * time.Millisecond}) // so that it is ready for stops only in windows
+	s.order(1)()
+	e := s.invite("ed", "debug").openEditor()
+	e.attach(object{})
+	e.setBreakpoints(shopSource, dap.SourceBreakpoint{Line: quoteLine - 1})
+	request[*dap.ConfigurationDoneResponse](e, "configurationDone", nil)
+	c := rpc2.NewClient("127.0.0.1:" + s.invite("dee", "debug").listenAs("dlv"))
+	rig.Must(c.CreateBreakpoint(&delve.Breakpoint{File: shopSource, Line: quoteLine}))
+	waiting := c.Continue()
+	rig.Until(t, "the windows have closed", func() bool {
+		status := s.status()
+		return status.Readiness.OnlyInWindows && len(status.Readiness.Windows) == 0 && !status.Clock.Engaged && status.Clock.Rate >= 1
+	})
+	equal(t, "the price, for which nobody continued", s.order(6)(), "43")
+	await[*dap.StoppedEvent](e)
+	stopped, _ := e.move("next", quoteLine)
+	inOrder(t, stopped.Description, "Happened")
+	inOrder(t, (<-waiting).When, "This is a snapshot", "did not stop the fleet")
+	inOrder(t, rig.Must(c.Next()).When, "Happened")
+}
+
+func TestEveryClientKeepsItsPlaceWhenReadersAndTheLeaderAreKilled(t *testing.T) {
+	s, fleet := startShopIn(t, fleettest.Config{Hosts: 1, Coordinators: 3})
 	sam := s.invite("sam", "snapshot")
 	start := s.snapshotAtCents(sam)
 

@@ -11,6 +11,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/front/client"
+	"lull.example/lull/internal/front/render"
 )
 
 // threadID is that of the client's one thread, which is wherever the stop is.
@@ -163,6 +164,8 @@ func (s *session) resume(ctx context.Context) (state, error) {
 	if err == nil && s.stop != nil && s.stop.number != 0 {
 		_, err = api.Continue.Call(ctx, s.rpc, api.ContinueRequest{Stop: s.stop.number})
 	}
+	var missed api.Hit // the first snapshot of a hit that could not stop the fleet
+	var noStopFollows <-chan time.Time
 	for hasAllTraces := false; err == nil; {
 		s.stop = nil
 		fleet, failure := s.nextState(ctx)
@@ -177,12 +180,13 @@ func (s *session) resume(ctx context.Context) (state, error) {
 			return state{}, failure
 		}
 		var hit api.Hit
-		hasRejoined := false
+		hasRejoined, opensMissed := false, false
 		s.unlocked(func() {
 			select {
 			case <-s.fleet.Changed:
 			case _, hasAllTraces = <-traced:
 			case _, hasRejoined = <-s.fleet.Rejoined:
+			case _, opensMissed = <-noStopFollows:
 			case hit = <-s.fleet.Hits:
 			case <-ctx.Done():
 				err = ctx.Err()
@@ -190,6 +194,8 @@ func (s *session) resume(ctx context.Context) (state, error) {
 		})
 		b := s.breakpointOf(hit)
 		switch {
+		case opensMissed:
+			return s.arrive(ctx, api.FleetState{Hit: &missed})
 		case hasRejoined:
 			err = s.rearm(ctx)
 		case !s.fleet.Tells(hit):
@@ -206,6 +212,8 @@ func (s *session) resume(ctx context.Context) (state, error) {
 				return s.arrive(ctx, api.FleetState{Hit: &hit})
 			}
 		case b.ruledOut[hit.ID]:
+		case hit.Kind == api.HitSnapshot && hit.Missed && hit.Kept && noStopFollows == nil && !s.Snapshot:
+			missed, noStopFollows = hit, time.After(missedDelay)
 		default:
 			s.Log.Hit(hit)
 			if s.Snapshot && !hit.LetGo && hit.Kind != api.HitUndecided { // it has used up the breakpoint, though it has no snapshot
@@ -274,6 +282,9 @@ func (s *session) arrive(ctx context.Context, fleet api.FleetState) (state, erro
 	s.fleet.Shows(hit)
 	s.lastStoppedBy = hit.Breakpoint
 	s.placeAt(ctx, *hit)
+	if hit.Missed {
+		s.stop.news = render.Escape("This is a snapshot: " + hit.Note + ".")
+	}
 	if hit.Note != "" || hit.Warning != "" {
 		s.Log.Hit(*hit)
 	}

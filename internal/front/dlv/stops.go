@@ -16,6 +16,9 @@ import (
 // traceDelay is how long a stop waits for the traces that came before it. They are listed later, since a reader first fills them in.
 const traceDelay = 300 * time.Millisecond
 
+// missedDelay is how long a hit that could not stop the fleet waits for one that can. On a busy line that comes next, and a client that is in a snapshot would not hear of it.
+const missedDelay = time.Second
+
 // scope names the stop, or its snapshot.
 func (s *stop) scope() api.Scope { return api.Scope{Stop: s.number, Hit: s.hit} }
 
