@@ -16,7 +16,8 @@ const HugePage = 2 << 20
 
 // MayCollapse reports whether Collapse can work here. It needs Linux 6.1 with transparent huge pages, and CAP_SYS_NICE.
 var MayCollapse = sync.OnceValue(func() bool {
-	return unix.Madvise(nil, unix.MADV_COLLAPSE) == nil && proc.HasCapability(unix.CAP_SYS_NICE)
+	_, _, errno := unix.Syscall(unix.SYS_MADVISE, 0, 0, unix.MADV_COLLAPSE) // an empty range, for which only unknown advice fails
+	return errno == 0 && proc.HasCapability(unix.CAP_SYS_NICE)
 })
 
 // Collapse has the kernel move one aligned run of a process's pages into a huge page. That takes under a millisecond,
