@@ -196,7 +196,7 @@ func (a *agent) open() (err error) {
 	freezing := &pauseHost{ctx: a.ctx, clock: &a.clock, page: a.page, freezer: a.freezer, members: &a.members, uplink: &a.uplink}
 	a.pauses = pause.NewOwner(a.ctx, freezing)
 	a.parked.Pauses = a.pauses
-	a.lending = &lend.Lender{Members: &a.members, Parked: &a.parked, Pauses: a.pauses}
+	a.lending = &lend.Lender{Members: &a.members, Parked: &a.parked, Pauses: a.pauses, Segments: a.segments}
 	a.keeping = lend.NewCopies(a.ctx, *a.lending, a.config.SnapshotMemory, a.orders, a.governor, a.dip)
 	a.hits.copies = a.keeping
 	a.steps = step.NewRunner(a.ctx, step.Config{

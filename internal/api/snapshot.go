@@ -26,12 +26,14 @@ type Snapshot struct {
 	Checkpoints int      `json:"checkpoints,omitempty"`
 	Processes   []string `json:"processes"`
 	Builds      []string `json:"builds"`
-	Bytes       int64    `json:"bytes"` // on the coordinator's disk
+	Bytes       int64    `json:"bytes"` // of one copy, without what it shares with earlier snapshots
 	// Paused says that its processes were copied in one pause. Otherwise each is of its own moment, while the request waited.
 	Paused bool `json:"paused"`
 	// HeldMS is the real time from the announcement of its hit until every host ran again. It is 0 for a kept stop, and if the fleet ran.
 	HeldMS  float64   `json:"held_ms"`
 	Expires time.Time `json:"expires"`
+	// HeapsExpire is when it keeps only its request's own pages, unless someone has read it by then.
+	HeapsExpire time.Time `json:"heaps_expire,omitzero"`
 }
 
 // SnapshotList has everyone's snapshots, oldest first.

@@ -35,6 +35,7 @@ import (
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/migrate"
+	"lull.example/lull/internal/segment"
 )
 
 const (
@@ -182,21 +183,36 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 	return nil
 }
 
-// openFiles takes up the snapshots, the binaries and their source.
+// openFiles takes up the binaries and their source.
 func (c *coordinator) openFiles(config Config) (err error) {
 	c.blobs, err = c.member.mirror.Lead(c.ctx, c.db, func(name string) { c.audit.Post("lull", "file lost", name) })
 	if err != nil {
 		return err
 	}
 	c.binaries, c.sourceFiles = builds.Open(config.Home.Builds()), builds.Sources(config.Home.Sources())
-	removing := func(name string) error { return c.blobs.Remove(blobs.Snapshots + name) }
-	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, c.binaries, removing, c.audit.Post)
-	for _, kept := range c.snapshots.List() {
-		kept.Private = kept.Private && !config.Saved
-	}
 	c.readers = readers.New(c.ctx, c.binaries, func() readers.Census { return c.recovery.Census() })
 	c.readers.Copies = c.blobs
-	return c.snapshots.RecallQuota(c.db)
+	return nil
+}
+
+// openSnapshots needs the roster, since that lists the places of their segments.
+func (c *coordinator) openSnapshots(config Config) (err error) {
+	if c.segments, err = segments.Open(c.ctx, c.db, c.sites); err != nil {
+		return err
+	}
+	c.snapshots, err = snapshots.Open(snapshots.Config{
+		Limits: config.Snapshots, DB: c.db, Segments: c.segments, SyncBuild: c.binaries.Sync, HasStored: c.blobs.HasStored, Audit: c.audit.Post,
+		Dir: config.Home.Snapshots(), Removing: func(name string) error { return c.blobs.Remove(blobs.Snapshots + name) },
+	})
+	if err != nil {
+		return err
+	}
+	c.segments.Keep(segment.Heaps, c.snapshots.Keeper)
+	c.segments.Keep(segment.Requests, c.snapshots.Keeper)
+	for _, kept := range c.snapshots.Files() {
+		kept.Private = kept.Private && !config.Saved
+	}
+	return nil
 }
 
 func (c *coordinator) open(config Config) (err error) {
@@ -205,7 +221,7 @@ func (c *coordinator) open(config Config) (err error) {
 		return err
 	}
 	c.orders.InGroup = !c.member.IsAlone()
-	if c.segments, err = segments.Open(c.ctx, c.db, c.sites); err != nil {
+	if err := c.openSnapshots(config); err != nil {
 		return err
 	}
 	c.tickets.Orders = c.orders
@@ -288,7 +304,7 @@ func (c *coordinator) endWhatIsDue(ctx context.Context) {
 
 func (c *coordinator) tidyDisk(ctx context.Context) {
 	c.taking.SettleAbandoned(ctx)
-	c.snapshots.Confirm(c.taking.IsSafe)
+	c.snapshots.Confirm()
 	c.breakpoints.ClearFinished()
 	c.breakpoints.FollowRoster()
 	c.snapshots.Expire(time.Now())

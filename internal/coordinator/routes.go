@@ -105,6 +105,7 @@ func (c *coordinator) routes() http.Handler {
 	readerapi.GetAgenda.Handle(mux, limit, c.tickets.AsReader(admin), c.readers.GetAgenda)
 	readerapi.FindBuild.Handle(mux, limit, admin, c.readers.FindBuild)
 	readerapi.GetSource.Handle(mux, limit, admin, c.sources.GetSource)
+	readerapi.Locate.Handle(mux, limit, admin, c.segments.Locate)
 	readerapi.GetBlock.Handle(mux, limit, admin, c.taking.GetBlock)
 	readerapi.GetBuild.Handle(mux, limit, admin, c.readers.GetBuild)
 

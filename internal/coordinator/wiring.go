@@ -123,7 +123,7 @@ func (c *coordinator) wire() {
 	}
 	c.taking = &taking.Service{
 		Ctx: c.ctx, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs, Audit: c.audit,
-		Counts: c.counts, Clock: c.clock, Floor: c.floor, Reach: c.reach, Stacks: c.stacks, Backlog: &c.backlog, Review: c.breakpoints.ReviewSnapshot,
+		Segments: c.segments, Counts: c.counts, Clock: c.clock, Floor: c.floor, Reach: c.reach, Stacks: c.stacks, Backlog: &c.backlog, Review: c.breakpoints.ReviewSnapshot,
 		Sources: c.sourceFiles, AwaitSource: func(ctx context.Context, build string) error { return c.sources.Await(ctx, c.ctx, build) },
 	}
 	c.requests = &requests.Service{Orders: c.orders, Hosts: c.hosts, Reach: c.reach, Floor: c.floor, Stacks: c.stacks, Clock: c.clock, Taking: c.taking}

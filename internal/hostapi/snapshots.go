@@ -19,12 +19,8 @@ var (
 	Dump = rpc.NewMethod[DumpRequest, Dumped]("agent/dump")
 	// GetDump, from a reader, describes the copy with a name. The first call has the agent leave out its dead pages.
 	GetDump = rpc.NewMethod[string, image.Image]("agent/get-dump")
-	// GetChunkList, from the coordinator, gives that with a sum for each chunk.
-	GetChunkList = rpc.NewMethod[string, ChunkList]("agent/chunk-list")
 	// LookAhead, from a reader, returns what the stack in that copy is likely to need. Read gives the rest.
 	LookAhead = rpc.NewMethod[string, View]("agent/look-ahead")
-	// GetChunks, from a reader, gives some chunks of that copy, shrunk, to be stored.
-	GetChunks = rpc.NewMethod[ChunksRequest, [][]byte]("agent/chunks")
 	// WriteDump, from the coordinator, puts that copy in segments on its host's disk. The segments stay pinned until DropDump.
 	WriteDump = rpc.NewMethod[string, Written]("agent/write-dump")
 	// RenewDump and DropDump, from the coordinator, keep that copy for another DumpLife, and free it.
@@ -179,21 +175,6 @@ type Written struct {
 	Whole snapshot.Stored `json:"whole,omitzero"`
 	Own   snapshot.Stored `json:"own,omitzero"`
 	Lacks string          `json:"lacks,omitempty"`
-}
-
-// A ChunkList describes a copy that is to be stored.
-type ChunkList struct {
-	Image image.Image    `json:"image"`
-	Sums  []snapshot.Sum `json:"sums"`
-}
-
-// MaxChunks is the most that one ChunksRequest asks for.
-const MaxChunks = 16
-
-// ChunksRequest names some chunks of a copy.
-type ChunksRequest struct {
-	Name    string `json:"name"`
-	Numbers []int  `json:"numbers"` // in order
 }
 
 // Taken says whether a hit has a snapshot, and what that lacks or why it has none.

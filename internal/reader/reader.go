@@ -45,15 +45,16 @@ const niceness = 10
 const retryPause = 50 * time.Millisecond
 
 type reader struct {
-	secret  string
-	shelf   *shelf
-	agents  agents
-	moments moments
-	keptIn  string // where the coordinator's snapshots are, if it has this home
-	blocks  snapshot.Cache
-	legs    sync.Map // of *inspect.Leg, by name
-	copies  private.Stepper
-	lists   memo.Batch[listKey, api.GoroutineList]
+	secret   string
+	shelf    *shelf
+	agents   agents
+	moments  moments
+	keptIn   string // where the coordinator's snapshots are, if it has this home
+	blocks   snapshot.Cache
+	segments segmentFinder
+	legs     sync.Map // of *inspect.Leg, by name
+	copies   private.Stepper
+	lists    memo.Batch[listKey, api.GoroutineList]
 }
 
 // Run serves until ctx ends, or the coordinator refuses the reader.

@@ -40,7 +40,6 @@ func (r *reader) routes() http.Handler {
 	readerapi.ImageLocals.Handle(mux, limit, r.guard, inImage(r, imageLocals))
 	readerapi.ImageEval.Handle(mux, limit, r.guard, inImage(r, imageEval))
 	readerapi.ImagePass.Handle(mux, limit, r.guard, inImage(r, imagePass))
-	readerapi.Compress.Handle(mux, limit, r.guard, r.compress)
 	readerapi.Related.Handle(mux, limit, r.guard, activities(r, related))
 	readerapi.Serving.Handle(mux, limit, r.guard, activities(r, serving))
 	return mux

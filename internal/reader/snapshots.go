@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
@@ -22,35 +21,6 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-func (r *reader) compress(ctx context.Context, about readerapi.About[hostapi.ChunksRequest]) (blocks [][]byte, _ error) {
-	agent, _ := r.agents.get(about.Subject.Agent)
-	chunks, err := call(ctx, agent, hostapi.GetChunks, about.Request)
-	for _, chunk := range chunks {
-		blocks = append(blocks, snapshot.Compress(chunk))
-	}
-	return blocks, err
-}
-
-// A keptFile is a snapshot on the coordinator's disk, for the length of one call.
-type keptFile struct {
-	ctx         context.Context
-	coordinator *rpc.Client
-	name        string
-	lost        error // which no answer may hide
-}
-
-func (f *keptFile) ReadAt(buf []byte, offset int64) (int, error) {
-	data, err := readerapi.GetBlock.Call(f.ctx, f.coordinator, readerapi.BlockRequest{File: f.name, Block: snapshot.Block{Offset: offset, Size: int64(len(buf))}})
-	if err != nil {
-		f.lost = rpc.Errorf(rpc.NotFound, "reading the snapshot: %v", err)
-		return 0, f.lost
-	}
-	if n := copy(buf, data); n < len(buf) {
-		return n, io.EOF
-	}
-	return len(buf), nil
-}
-
 // readingKept is reading for a process in a snapshot.
 func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
 	build, err := r.shelf.get(ctx, target.BuildID(subject.Build))
@@ -63,8 +33,8 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 		}
 	}()
 	kept := subject.Kept
-	bytes := &keptFile{ctx: ctx, coordinator: r.shelf.coordinator, name: kept.File}
-	file := snapshot.File{ReaderAt: bytes, Name: kept.File, Cache: &r.blocks}
+	bytes := &keptBytes{ctx: ctx, coordinator: r.shelf.coordinator, segments: &r.segments, name: kept.File}
+	file := snapshot.File{ReaderAt: bytes, Segments: bytes.extent, Name: kept.File, Cache: &r.blocks}
 	var process *target.Copy
 	onHost := new(remote)
 	if kept.OnHost != nil {
@@ -74,7 +44,7 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 			defer local.Close()
 			file.ReaderAt = local
 		}
-		process, err = file.Open(kept.Dump.Chunk(image.Zstd))
+		process, err = file.Open(kept.Image)
 	}
 	if err != nil {
 		return reply, err
@@ -94,7 +64,7 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 	}
 	process.Incarnation, process.Hit = subject.Incarnation, kept.Hit
 	reply, err = read(build.Open(process), hostapi.View{Hit: kept.Hit})
-	return reply, cmp.Or(bytes.lost, onHost.lost, err)
+	return reply, cmp.Or(bytes.lost(), onHost.lost, err)
 }
 
 // A hostCopy is what a reader remembers of a copy in a host's buffer.

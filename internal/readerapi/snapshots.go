@@ -3,7 +3,8 @@ package readerapi
 import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
-	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
@@ -11,20 +12,23 @@ import (
 
 // Calls from the coordinator to a reader.
 var (
-	// Compress fetches chunks from an agent, so that neither a host nor the coordinator spends CPU on them.
-	Compress = rpc.NewMethod[About[hostapi.ChunksRequest], [][]byte]("reader/compress")
 	// Related and Serving answer for a kept process as its agent would have.
 	Related = rpc.NewMethod[About[api.Place], []token.Activity]("reader/related")
 	Serving = rpc.NewMethod[About[[]token.Link], []token.Activity]("reader/serving")
 )
 
-// GetBlock, from a reader to the coordinator, reads a part of a snapshot.
-var GetBlock = rpc.NewMethod[BlockRequest, []byte]("readers/block")
+// Calls from a reader to the coordinator.
+var (
+	// Locate says which stores have a segment. The reader fetches its blocks from those.
+	Locate = rpc.NewMethod[segment.ID, segment.Location]("readers/locate")
+	// GetBlock reads a block that names no segment, or one that the reader could not fetch. It then says why that is, if it fails too.
+	GetBlock = rpc.NewMethod[BlockRequest, []byte]("readers/block")
+)
 
 // Kept says where a process is in a snapshot.
 type Kept struct {
 	File    string         `json:"file"`
-	Dump    snapshot.Block `json:"dump"`
+	Image   image.Chunk    `json:"image"`
 	Sources snapshot.Block `json:"sources"`
 	Hit     *target.Thread `json:"hit,omitempty"`
 	// OnHost is set, in place of the file, while the copy is still in its host's buffer.
@@ -39,8 +43,8 @@ type HostCopy struct {
 	Name  string  `json:"name"`
 }
 
-// BlockRequest names a block of a snapshot's file.
+// BlockRequest names a block of a snapshot.
 type BlockRequest struct {
-	File  string         `json:"file"`
-	Block snapshot.Block `json:"block"`
+	File  string      `json:"file"`
+	Chunk image.Chunk `json:"chunk"`
 }

@@ -16,7 +16,7 @@ func Check(ctx context.Context, file io.ReaderAt, size int64) error {
 	f, checked := File{ReaderAt: file, Cache: new(Cache)}, map[image.Chunk]bool{}
 	for _, moment := range m.Moments {
 		for _, member := range moment.Members {
-			if err := f.checkImage(ctx, member.Dump.Chunk(image.Zstd), checked); err != nil {
+			if err := f.checkImage(ctx, member.Image(), checked); err != nil {
 				return err
 			}
 		}

@@ -5,10 +5,12 @@
 package snapshot
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"runtime"
 	"slices"
@@ -79,15 +81,59 @@ type Stored struct {
 	Bytes int64 `json:"bytes"`
 }
 
+// A Part is a Stored image as a manifest names it, with no keys.
+type Part struct {
+	Image image.Chunk `json:"image"`
+	// Needs says how many of each segment's first bytes have all that it takes to read the image.
+	Needs map[segment.ID]int64 `json:"needs"`
+	Bytes int64                `json:"bytes"`
+}
+
+// Part returns the image without its keys.
+func (s Stored) Part() Part {
+	part := Part{Image: s.Image, Bytes: s.Bytes}
+	for _, receipt := range s.Segments {
+		if part.Needs == nil {
+			part.Needs = map[segment.ID]int64{}
+		}
+		part.Needs[receipt.ID] = max(part.Needs[receipt.ID], receipt.Length)
+	}
+	return part
+}
+
+// Exists is false for the zero Part.
+func (p Part) Exists() bool { return p.Image.Size > 0 }
+
 // A Member is one of the request's processes.
 type Member struct {
 	Process api.Process `json:"process"`
-	Dump    Block       `json:"dump"` // its image
-	Lacks   string      `json:"lacks,omitempty"`
+	// Dump is its image in a file. In segments it has two: Whole with its heap, and Own with only the request's own pages. Either may be zero.
+	Dump  Block  `json:"dump"`
+	Whole Part   `json:"whole,omitzero"`
+	Own   Part   `json:"own,omitzero"`
+	Lacks string `json:"lacks,omitempty"`
 	// Gap stands for a process of which there is no image.
 	Gap api.Gap `json:"gap,omitempty"`
 	// Stack has its parts of the hit's stack, if its image was lost after those could have been shown.
 	Stack image.Stack `json:"stack,omitempty"`
+}
+
+// Image returns the member's best.
+func (m Member) Image() image.Chunk {
+	return cmp.Or(m.Whole.Image, m.Own.Image, m.Dump.Chunk(image.Zstd))
+}
+
+// AllMembers returns those of every moment.
+func (m *Manifest) AllMembers() iter.Seq[*Member] {
+	return func(yield func(*Member) bool) {
+		for _, moment := range m.Moments {
+			for i := range moment.Members {
+				if !yield(&moment.Members[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Member returns the one with an incarnation, or else a gap.
@@ -128,7 +174,7 @@ var ErrDamaged = errors.New("the snapshot's file is damaged")
 
 // Only a bad option is an error.
 var (
-	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
+	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano, Sort: cbor.SortCoreDeterministic}.EncMode() // sorted, so that any leader can go on with an Export
 
 	compressor = sync.OnceValue(func() *zstd.Encoder {
 		atOnce := min(8, max(1, runtime.GOMAXPROCS(0)*2/3)) // the other cores are for those who read

@@ -14,14 +14,16 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/target"
 )
 
 // A Lender lends a frozen member's bytes to a reader. It has no state of its own.
 type Lender struct {
-	Members *members.Table
-	Parked  *parked.Set
-	Pauses  *pause.Owner
+	Members  *members.Table
+	Parked   *parked.Set
+	Pauses   *pause.Owner
+	Segments *segment.Store
 }
 
 var errMomentOver = rpc.Errorf(rpc.Conflict, "the fleet is running again")

@@ -3,13 +3,10 @@ package lend
 import (
 	"context"
 	"errors"
-	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
-	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/snapshot/dump"
 	"lull.example/lull/internal/target"
 )
@@ -23,14 +20,6 @@ func (a *Copies) GetDump(_ context.Context, name string) (image.Image, error) {
 		return image.Image{}, err
 	}
 	return c.Finish(), nil
-}
-
-func (a *Copies) GetChunkList(_ context.Context, name string) (hostapi.ChunkList, error) {
-	c, _, err := a.leases.renew(name)
-	if err != nil {
-		return hostapi.ChunkList{}, err
-	}
-	return hostapi.ChunkList{Image: c.Finish(), Sums: c.Sums()}, nil
 }
 
 func (a *Copies) LookAhead(_ context.Context, name string) (hostapi.View, error) {
@@ -61,22 +50,6 @@ func (a *Copies) Read(ctx context.Context, request hostapi.ReadRequest) (target.
 		err = errCopyGone
 	}
 	return found, err
-}
-
-func (a *Copies) GetChunks(ctx context.Context, request hostapi.ChunksRequest) ([][]byte, error) {
-	c, _, err := a.leases.renew(request.Name)
-	if err != nil {
-		return nil, err
-	}
-	if len(request.Numbers) > hostapi.MaxChunks {
-		return nil, rpc.Errorf(rpc.Invalid, "a copy is read %d chunks at a time at most", hostapi.MaxChunks)
-	}
-	a.awaitPace(ctx, time.Duration(len(request.Numbers)*snapshot.ChunkSize)*sendingCost)
-	data, found := c.Chunks(request.Numbers...)
-	if !found {
-		return nil, errCopyGone
-	}
-	return data, ctx.Err()
 }
 
 func (a *Copies) RenewDump(_ context.Context, name string) (api.None, error) {

@@ -49,12 +49,12 @@ func (s *Store) Unstored(builds []string) []string {
 	})
 }
 
-// Problem says why the last attempt to store a snapshot or one of its binaries has failed, if it has.
-func (s *Store) Problem(snapshot string, builds []string) error {
+// Problem says why the last attempt to store one of some binaries has failed, if it has.
+func (s *Store) Problem(builds []string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for name, c := range s.copying {
-		isPart := name == Snapshots+snapshot || strings.HasPrefix(name, Builds) && slices.Contains(builds, string(BuildOf(name)))
+		isPart := strings.HasPrefix(name, Builds) && slices.Contains(builds, string(BuildOf(name)))
 		if isPart && c.problem != nil {
 			return c.problem
 		}
@@ -62,11 +62,11 @@ func (s *Store) Problem(snapshot string, builds []string) error {
 	return nil
 }
 
-// HasStored reports whether a snapshot's file is stored, with those of its binaries that this disk has.
+// HasStored reports whether a snapshot's file is stored, unless that is "", with those of its binaries that this disk has.
 func (s *Store) HasStored(snapshot string, builds []string) bool {
 	if s.isAlone() {
 		return true
 	}
 	hasOneCopy := func(name string) bool { return slices.Contains(builds, string(BuildOf(name))) && !s.IsStored(name) }
-	return s.IsStored(Snapshots+snapshot) && !slices.ContainsFunc(s.mirror.list(Builds), hasOneCopy)
+	return (snapshot == "" || s.IsStored(Snapshots+snapshot)) && !slices.ContainsFunc(s.mirror.list(Builds), hasOneCopy)
 }

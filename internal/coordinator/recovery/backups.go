@@ -210,7 +210,7 @@ func (s *Service) Import(ctx context.Context) {
 // namesOfWhatIsHere returns the names that the backups of this disk's snapshots and binaries would have.
 func (s *Service) namesOfWhatIsHere() map[string]bool {
 	here := map[string]bool{}
-	for _, kept := range s.Snapshots.List() {
+	for _, kept := range s.Snapshots.Files() {
 		here[s.nameOf(ofSnapshots, kept.Name)] = true
 	}
 	for _, kept := range s.Binaries.List() {
@@ -312,7 +312,7 @@ func (s *Service) takeNotes(from *json.Decoder) error {
 		return err
 	}
 	s.TakeSkips(old.Skips)
-	for _, kept := range s.Snapshots.List() {
+	for _, kept := range s.Snapshots.Files() {
 		if _, wasRemoved := old.Removed[kept.Name]; wasRemoved {
 			err = errors.Join(err, s.Snapshots.Remove(kept, kept.Owner, "snapshot removed again"))
 		}

@@ -27,7 +27,7 @@ func (s *Service) KeepBlobs(context.Context) {
 	census := s.Census()
 	s.Snapshots.TakeArrivals(s.Blobs.Arrivals())
 	listed := map[string]bool{}
-	for _, kept := range s.Snapshots.List() {
+	for _, kept := range s.Snapshots.Files() {
 		listed[blobs.Snapshots+kept.Name] = true
 	}
 	s.Blobs.Keep(func(name string) bool {

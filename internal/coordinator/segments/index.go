@@ -173,14 +173,25 @@ func (x *Index) Add(host string, receipts ...segment.Receipt) {
 	})
 }
 
+// ErrOneCopy says that no second place takes a segment for now. The index goes on trying.
+var ErrOneCopy = errors.New("no second machine takes it")
+
 // Await waits until the log says that the bytes of some receipts, which have been added, are on two places.
-// It fails if they can no longer be read, as Problem does.
+// It fails if they can no longer be read, as Problem does, and with ErrOneCopy if nothing has come of it for a while.
 func (x *Index) Await(ctx context.Context, receipts ...segment.Receipt) (err error) {
+	const patience = 10 * time.Second
+	began := time.Now()
 	waitErr := x.changed.Until(ctx, func() bool {
+		x.mu.Lock()
+		defer x.mu.Unlock()
 		isSafe := true
 		for _, receipt := range receipts {
-			if !x.IsSafe(receipt.ID, receipt.Length) {
-				isSafe, err = false, cmp.Or(err, x.Problem(receipt.ID, receipt.Length))
+			if x.safe[receipt.ID] >= receipt.Length {
+				continue
+			}
+			isSafe, err = false, cmp.Or(err, x.table.Problem(receipt.ID, receipt.Length))
+			if time.Since(began) > patience && (x.commitErr != nil || x.table.IsStalled(receipt.ID)) {
+				err = cmp.Or(err, ErrOneCopy)
 			}
 		}
 		return isSafe || err != nil

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -14,7 +15,7 @@ import (
 	"lull.example/lull/internal/snapshot"
 )
 
-// holeBytes is the size of the runs of zeros that a restored file leaves out, as Drop did.
+// holeBytes is the size of the runs of zeros that a restored file leaves out.
 const holeBytes = 64 << 10
 
 // A heading is the first line of a backup.
@@ -28,7 +29,7 @@ type heading struct {
 func (s *Store) lacks(h heading) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.byName[h.Name] == nil && s.removed[h.Name].IsZero() && time.Since(h.Finished) <= s.limits.Life
+	return s.byName[h.Name] == nil && s.removed[h.Name].IsZero() && time.Since(h.Finished) <= s.config.Life
 }
 
 // Import takes up a snapshot from a backup of the fourth release, unless it was removed. It expires when it would have. Calls must take turns.
@@ -41,15 +42,15 @@ func (s *Store) Import(from *bufio.Reader, wasRemoved func(name string) bool) er
 	if err != nil || !s.lacks(h) || wasRemoved(h.Name) {
 		return err
 	}
-	if err := statefile.MakeFolder(s.dir); err != nil {
+	if err := statefile.MakeFolder(s.config.Dir); err != nil {
 		return err
 	}
-	draft, err := statefile.Begin(s.dir)
+	draft, err := statefile.Begin(s.config.Dir)
 	if err != nil {
 		return err
 	}
 	defer draft.Close()
-	k := &Kept{Name: h.Name, end: h.Size}
+	k := &Kept{Name: h.Name, fileSize: h.Size}
 	if k.size, err = s.fill(draft, from, h.Size); err != nil {
 		return err
 	}
@@ -57,11 +58,11 @@ func (s *Store) Import(from *bufio.Reader, wasRemoved func(name string) bool) er
 	if err != nil {
 		return err
 	}
-	k.Manifest, k.needs = *manifest, manifest.Builds()
-	if err := os.Remove(s.path(k)); err != nil && !errors.Is(err, fs.ErrNotExist) { // it could not be read
+	k.Manifest = *manifest
+	if err := os.Remove(s.path(k.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) { // it could not be read
 		return err
 	}
-	if err := errors.Join(draft.SetTime(h.Finished), draft.Commit(s.path(k))); err != nil {
+	if err := errors.Join(draft.SetTime(h.Finished), draft.Commit(s.path(k.Name))); err != nil {
 		return err
 	}
 	s.takeUp(k, h.Finished)
@@ -79,8 +80,8 @@ func (s *Store) fill(draft *statefile.Draft, from io.Reader, size int64) (used i
 		if bytes.Equal(block, zeros) && offset+holeBytes < size {
 			continue
 		}
-		if err := checkRoom(s.dir, holeBytes); err != nil {
-			return 0, err
+		if err := statefile.CheckRoom(s.config.Dir, holeBytes, "snapshots"); err != nil {
+			return 0, fmt.Errorf("the coordinator's %w", err)
 		}
 		if _, err := draft.WriteAt(block, offset); err != nil {
 			return 0, err

@@ -4,78 +4,79 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/segment"
 )
 
-// shortestLife is how long a snapshot is spared, while an older one could go in its place.
-const shortestLife = 10 * time.Minute
+const (
+	// shortestLife is how long a snapshot is spared, while an older one could go in its place.
+	shortestLife = 10 * time.Minute
+	leastQuota   = 10 << 30
+	// reliefPeriod is how long the disks take to report the room that dropped heaps have left.
+	reliefPeriod = 3 * time.Second
+)
 
-// defaultQuota is for a disk with so much room for snapshots. At its most, it holds shortestLife of 250 users' snapshots of 30 MB, at one each in two minutes.
-func defaultQuota(room int64) int64 { return min(max(room/2, 10<<30), 40<<30) }
+// filledShare is the part of the disks' room that snapshots may fill. The rest is for a lost host's repair, for hits, and for bases that only deltas need.
+func filledShare(capacity int64) int64 { return capacity / 4 * 3 }
 
-// quotas has the highest default quota that any leader has measured.
+// quotas has the highest default quota that any leader has measured. So no snapshot goes because hosts have left, or the lead has moved.
 var quotas = store.Table[int64]("snapshot-quota")
 
-// RecallQuota keeps the default quota from falling with a restart or an election. Nobody else uses the store yet.
-func (s *Store) RecallQuota(db *store.DB) error {
-	const key = "default"
-	if !s.hasDefaultQuota {
-		return nil
-	}
-	stored, err := quotas.Load(db, key)
-	if err != nil {
-		return err
-	}
-	if measured := s.limits.Bytes; measured > stored {
-		db.Post(func(tx *store.Tx) { quotas.Put(tx, key, measured) }, func(error) {}) // the disk reports its own trouble
-	}
-	s.limits.Bytes = max(s.limits.Bytes, stored)
-	return nil
-}
+const defaultKey = "default"
 
 // ErrBusy passes once other snapshots have been stored.
 var ErrBusy = errors.New("snapshots that are still being stored fill the quota; see the coordinator's --snapshot-disk")
 
-// reserve finds the place of some more bytes of a draft. Nothing is evicted for a draft, which
-// may yet fail, so all of them together may take one user's share more than the limit.
-func (s *Store) reserve(k *Kept, size int64) (offset int64, _ error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var total, ownDrafts int64
-	for _, other := range s.byName {
-		total += other.size
-		if other.draft != nil && other.Owner == k.Owner {
+// reserve counts some more bytes of a draft. Nothing is evicted for a draft, which may yet fail,
+// so all of them together may take one user's share more than the limit. It needs s.mu.
+func (s *Store) reserve(k *Kept, size int64) error {
+	total, ownDrafts := s.total(), int64(0)
+	for other := range s.pending {
+		if total += other.size; other.finished.IsZero() && other.Owner == k.Owner {
 			ownDrafts += other.size
 		}
 	}
-	switch share := s.limits.Bytes / userShare; {
+	switch share := s.config.Bytes / userShare; {
 	case k.size+size > share:
-		return 0, fmt.Errorf("it is larger than a user's quota of %.1f MiB, a quarter of the coordinator's --snapshot-disk", float64(share)/(1<<20))
-	case ownDrafts+size > share || total+size > s.limits.Bytes+share:
-		return 0, ErrBusy
+		return fmt.Errorf("it is larger than a user's quota of %.1f MiB, a quarter of the coordinator's --snapshot-disk", float64(share)/(1<<20))
+	case ownDrafts+size > share || total+size > s.config.Bytes+share:
+		return ErrBusy
 	}
-	offset = k.end
-	k.end, k.size = k.end+size, k.size+size
-	return offset, nil
+	k.size += size
+	return nil
+}
+
+func (s *Store) total() (total int64) {
+	for _, size := range s.used {
+		total += size
+	}
+	return total
 }
 
 // Confirm lets each new snapshot that is safe take the place of older ones: any of the same stop, and those that the quota has no room for.
-func (s *Store) Confirm(isSafe func(*Kept) bool) {
+func (s *Store) Confirm() {
 	s.confirming.Lock()
 	defer s.confirming.Unlock()
-	all := s.List()
-	for i, k := range all {
-		s.mu.Lock()
-		isNew := k.isUnconfirmed && s.byName[k.Name] == k
-		s.mu.Unlock()
-		if !isNew || !isSafe(k) {
+	for _, k := range s.Pending() {
+		if !s.IsSafe(k) {
 			continue
 		}
-		for _, older := range all[:i] {
-			if older.ID() == k.ID() {
+		s.mu.Lock()
+		isNews, isListed, replaced := !k.IsSafe, s.pending[k], s.versionsOf(k)
+		k.IsSafe = true
+		s.mu.Unlock()
+		if !isListed {
+			continue
+		}
+		if isNews {
+			s.config.DB.Post(s.saving(k), func(error) {}) // or else the next leader finds that out again
+		}
+		for _, older := range replaced {
+			if compareAges(older, k) < 0 {
 				_ = s.Remove(older, k.Owner, "snapshot replaced") // the next leader does it again
 			}
 		}
@@ -83,47 +84,92 @@ func (s *Store) Confirm(isSafe func(*Kept) bool) {
 	}
 }
 
-// makeRoom counts a snapshot toward the quota, and removes those that are then in its way.
-func (s *Store) makeRoom(newest *Kept) {
-	var evicted []*Kept
-	s.mu.Lock()
-	newest.isUnconfirmed = false
-	for old := s.inTheWay(newest); old != nil; old = s.inTheWay(newest) {
-		s.unlist(old)
-		evicted = append(evicted, old)
+// hasSpareHeaps reports whether a snapshot has heaps that nobody has read, and can be read without them. It needs the store's lock.
+func (k *Kept) hasSpareHeaps() (has bool) {
+	if k.IsRead || k.NoHeaps != "" || k.fileSize > 0 || k.finished.IsZero() {
+		return false
 	}
-	s.mu.Unlock()
-	for _, old := range evicted {
-		_ = s.erase(old, old.Owner, "snapshot dropped for room") // the next leader does it again
+	for member := range k.AllMembers() {
+		if member.Whole.Exists() && !member.Own.Exists() {
+			return false
+		}
+		has = has || member.Whole.Exists()
 	}
+	return has
 }
 
-// inTheWay returns a snapshot that must go now that another is finished: the oldest of that one's owner if they are over
-// their share, or of whoever has the most if all together are over. Those within their shortestLife come last. The caller holds s.mu.
-func (s *Store) inTheWay(newest *Kept) (oldest *Kept) {
-	var total int64
-	used := map[string]int64{}
-	for _, k := range s.byName {
-		if k.draft == nil && !k.isUnconfirmed {
-			used[k.Owner], total = used[k.Owner]+k.size, total+k.size
+// An eviction is what has been decided under the store's lock, and has yet to be committed.
+type eviction struct {
+	snapshots, heaps []*Kept
+	segments         []segment.ID
+}
+
+const (
+	heapsForRoom = "it has only its request's own pages: its heaps, which nobody had read, made room for newer ones"
+	heapsExpired = "it has only its request's own pages: its heaps expired, since nobody had read them within %v"
+)
+
+// dropHeaps needs s.mu.
+func (s *Store) dropHeaps(e *eviction, k *Kept, why string) {
+	k.NoHeaps = why
+	e.heaps, e.segments = append(e.heaps, k), append(e.segments, s.takeNeeds(k)...)
+}
+
+// evict commits an eviction. If that fails, the next leader decides again.
+func (s *Store) evict(e eviction, action string) {
+	if len(e.heaps) > 0 {
+		_ = store.InBatches(s.config.DB, slices.Values(e.heaps), func(*Kept) int { return 0 }, func(tx *store.Tx, batch []*Kept) {
+			for _, k := range batch {
+				s.saving(k)(tx)
+			}
+		})
+		s.release(e.segments)
+	}
+	_ = s.erase("", action, e.snapshots...)
+}
+
+// makeRoom counts a snapshot toward the quota, and evicts what is then in its way.
+func (s *Store) makeRoom(newest *Kept) {
+	var e eviction
+	s.mu.Lock()
+	s.setPending(newest, false)
+	for {
+		old := s.inTheWay(newest)
+		if old == nil {
+			break
+		}
+		if old.hasSpareHeaps() {
+			s.dropHeaps(&e, old, heapsForRoom)
+		} else {
+			s.unlist(old)
+			e.snapshots = append(e.snapshots, old)
 		}
 	}
-	isOver := used[newest.Owner] > s.limits.Bytes/userShare
-	if !isOver && total <= s.limits.Bytes {
+	s.mu.Unlock()
+	s.evict(e, "snapshot dropped for room")
+}
+
+// inTheWay returns the snapshot that must give way next, if there is one: that of the newest's owner if they are over their share,
+// or of whoever has the most if all together are over. Unread heaps come first, and what is within its shortestLife last. It needs s.mu.
+func (s *Store) inTheWay(newest *Kept) (oldest *Kept) {
+	isOver := s.used[newest.Owner] > s.config.Bytes/userShare
+	if !isOver && s.total() <= s.config.Bytes {
 		return nil
 	}
-	rank := func(k *Kept) int {
-		if time.Since(k.finished) < shortestLife {
-			return 0
-		}
-		return 1
-	}
+	oldestRank, spared := 0, time.Now().Add(-shortestLife)
 	for _, k := range s.byName {
-		if k == newest || k.draft != nil || k.isUnconfirmed || isOver && k.Owner != newest.Owner {
+		if k == newest || s.pending[k] || isOver && k.Owner != newest.Owner {
 			continue
 		}
-		if oldest == nil || cmp.Or(rank(k)-rank(oldest), cmp.Compare(used[k.Owner], used[oldest.Owner]), compareAges(oldest, k)) > 0 {
-			oldest = k
+		rank := 0
+		if k.hasSpareHeaps() {
+			rank = 2
+		}
+		if !k.finished.After(spared) {
+			rank++
+		}
+		if oldest == nil || cmp.Or(rank-oldestRank, cmp.Compare(s.used[k.Owner], s.used[oldest.Owner]), compareAges(oldest, k)) > 0 {
+			oldest, oldestRank = k, rank
 		}
 	}
 	return oldest
@@ -131,13 +177,76 @@ func (s *Store) inTheWay(newest *Kept) (oldest *Kept) {
 
 // fit drops what is over limits that may be lower than when the snapshots were taken. Nobody else uses the store yet.
 func (s *Store) fit() {
-	used := map[string]int64{}
-	for _, k := range slices.Backward(s.List()) {
-		if used[k.Owner] += k.size; used[k.Owner] > s.limits.Bytes/userShare {
-			_ = s.Remove(k, k.Owner, "snapshot dropped for room") // the next leader does it again
-		}
+	for _, owner := range slices.SortedFunc(maps.Keys(s.used), func(a, b string) int { return cmp.Compare(s.used[b], s.used[a]) }) {
+		newest := new(Kept)
+		newest.Owner = owner
+		s.makeRoom(newest)
 	}
-	for old := s.inTheWay(new(Kept)); old != nil; old = s.inTheWay(new(Kept)) {
-		_ = s.Remove(old, old.Owner, "snapshot dropped for room") // the next leader does it again
+}
+
+// Expire removes the snapshots and the unread heaps whose time is up, and more of those heaps while the fleet's disks are short of room.
+func (s *Store) Expire(now time.Time) {
+	var e eviction
+	s.mu.Lock()
+	maps.DeleteFunc(s.removed, func(_ string, at time.Time) bool { return now.Sub(at) > time.Hour })
+	if now.After(s.expireAt) {
+		s.expire(&e, now)
+	}
+	if now.Sub(s.relieved) > reliefPeriod {
+		s.relieved = now
+		s.relieve(&e)
+	}
+	s.mu.Unlock()
+	s.evict(e, "snapshot expired")
+}
+
+// expire needs s.mu. It looks at every snapshot, so the more there are, the longer it rests.
+func (s *Store) expire(e *eviction, now time.Time) {
+	next := now.Add(s.config.Life)
+	for _, k := range s.byName {
+		due, heapsDue := k.finished.Add(s.config.Life), k.finished.Add(s.config.HeapLife)
+		switch {
+		case k.finished.IsZero():
+			continue
+		case now.After(due):
+			s.unlist(k)
+			e.snapshots = append(e.snapshots, k)
+			continue
+		case !k.hasSpareHeaps():
+		case now.After(heapsDue):
+			s.dropHeaps(e, k, fmt.Sprintf(heapsExpired, s.config.HeapLife))
+		default:
+			due = minTime(due, heapsDue)
+		}
+		next = minTime(next, due)
+	}
+	const restForEach = 100 * time.Microsecond
+	s.expireAt = next.Add(time.Duration(len(s.byName)) * restForEach)
+}
+
+func minTime(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// relieve follows the room that the disks really have, which the quota does not. Only unread heaps go for that, the oldest first. It needs s.mu.
+func (s *Store) relieve(e *eviction) {
+	capacity, used := s.config.Segments.Room()
+	if quota := filledShare(capacity); s.hasDefaultQuota && quota > s.config.Bytes+s.config.Bytes/100 {
+		s.config.Bytes = quota
+		s.config.DB.Post(func(tx *store.Tx) { quotas.Put(tx, defaultKey, quota) }, func(error) {}) // the disk reports its own trouble
+	}
+	excess := used - filledShare(capacity)
+	if excess <= 0 {
+		return
+	}
+	spare := slices.DeleteFunc(slices.Collect(maps.Values(s.byName)), func(k *Kept) bool { return s.pending[k] || !k.hasSpareHeaps() })
+	slices.SortFunc(spare, compareAges)
+	for i := 0; i < len(spare) && excess > 0; i++ {
+		excess -= spare[i].size
+		s.dropHeaps(e, spare[i], heapsForRoom)
+		excess += spare[i].size
 	}
 }

@@ -1,75 +1,133 @@
-// Package snapshots keeps the coordinator's snapshots: one file each, within quotas, until they expire.
+// Package snapshots lists the fleet's snapshots, and decides how long each part of one stays.
+//
+// The log has each snapshot's manifest, which names the segments that have its images. A segment stays for as long as some manifest needs it.
+// Earlier releases kept each snapshot as one file on the coordinators, and `lull save` still makes such files: see files.go.
 package snapshots
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
-	"errors"
+	"crypto/sha256"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/rpc"
-	"lull.example/lull/internal/base/statefile"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
 )
-
-// Extension ends the name of a snapshot's file.
-const Extension = ".snapshot"
-
-// These ended the names of earlier releases' drafts, and of their marks on snapshots that may have been discarded.
-const oldUnfinished, oldDoubt = ".unfinished", ".doubted"
 
 // Limits say how much a store keeps, and for how long. Zero is the default.
 type Limits struct {
 	Bytes int64
 	Life  time.Duration
+	// HeapLife is how long a snapshot that nobody has read keeps more than its request's own pages.
+	HeapLife time.Duration
 }
 
 // LifeOrDefault returns how long a snapshot is kept.
 func (l Limits) LifeOrDefault() time.Duration { return cmp.Or(l.Life, defaultLife) }
 
-// The default life, and the part of Limits.Bytes that one user may have.
+// The default lives, and the part of Limits.Bytes that one user may have.
 const (
-	defaultLife = 24 * time.Hour
-	userShare   = 4
+	defaultLife, defaultHeapLife = 24 * time.Hour, time.Hour
+	userShare                    = 4
 )
 
-// Builds has the binaries without which a snapshot cannot be read.
-type Builds interface {
-	Sync(target.BuildID) error
+// Segments is the part of segments.Index that a store uses.
+type Segments interface {
+	Add(host string, receipts ...segment.Receipt)
+	AwaitListed(context.Context, ...segment.ID) error
+	IsSafe(id segment.ID, length int64) bool
+	Problem(id segment.ID, length int64) error
+	Read(context.Context, ...segment.Extent) ([][]byte, error)
+	Remove(...segment.ID)
+	Room() (capacity, used int64)
 }
 
-// A Store is a folder of snapshots. It is safe for concurrent use.
+// Config is what a store works with.
+type Config struct {
+	Limits
+	DB       *store.DB
+	Segments Segments
+	// SyncBuild puts a binary on this disk. HasStored reports whether a second coordinator has some binaries, and a file unless that is "".
+	SyncBuild func(target.BuildID) error
+	HasStored func(file string, builds []string) bool
+	// Dir has the snapshots that are files. Removing tells the other coordinators before one is deleted.
+	Dir      string
+	Removing func(file string) error
+	Audit    func(user, action, detail string)
+}
+
+var (
+	manifests = store.Table[[]byte]("snapshots")
+	states    = store.Table[state]("snapshot-states")
+	// sources has each distinct block of snapshot.Sources once, by its hash. All snapshots of one breakpoint have the same.
+	sources = store.Table[[]byte]("snapshot-sources")
+)
+
+// A state is what can change of a snapshot once it is finished.
+type state struct {
+	SourcesHash []byte `json:"sources,omitempty"`
+	// IsSafe says that all of it has been on two machines.
+	IsSafe bool `json:"is_safe,omitempty"`
+	IsRead bool `json:"is_read,omitempty"`
+	// NoHeaps says why it has only its request's own pages.
+	NoHeaps string `json:"no_heaps,omitempty"`
+}
+
+// A Store is safe for concurrent use.
 type Store struct {
-	dir    string
-	limits Limits
-	// hasDefaultQuota says that nobody chose limits.Bytes, so it is no reason to drop what was stored under another.
+	config Config
+	// hasDefaultQuota says that nobody chose config.Bytes, so it is no reason to drop what was stored under another.
 	hasDefaultQuota bool
-	builds          Builds
-	// removing tells the other coordinators, before a file is deleted.
-	removing func(name string) error
-	arrivals uint64     // see TakeArrivals
-	taking   sync.Mutex // guards that, and is taken before mu
-	audit    func(user, action, detail string)
+	arrivals        uint64     // see TakeArrivals
+	taking          sync.Mutex // guards that, and is taken before mu
 	// confirming makes each call of Confirm wait for the removals of the one before. It is taken before mu.
 	confirming sync.Mutex
 
-	mu      sync.Mutex // no file is touched under it
-	byName  map[string]*Kept
-	byHit   map[string]*Kept     // those that are finished, by each moment's id
-	removed map[string]time.Time // by name, while their files may still be there
+	mu       sync.Mutex // may be taken in a transaction; only Segments' lock is taken under it
+	byName   map[string]*Kept
+	byHit    map[string]*Kept // those that are finished, by each moment's id
+	pending  map[*Kept]bool   // drafts, and those that Confirm has yet to find safe
+	files    map[*Kept]bool
+	removed  map[string]time.Time // by name, files that may still be there
+	segments counts[segment.ID]
+	builds   counts[string]
+	texts    counts[string]   // of sources, by hash
+	used     map[string]int64 // by owner, the bytes of those that are not pending
+	expireAt time.Time        // nothing is due sooner
+	relieved time.Time        // see relieve
+}
+
+// counts says how many snapshots need each thing.
+type counts[K comparable] map[K]int
+
+func (c counts[K]) add(keys ...K) {
+	for _, key := range keys {
+		c[key]++
+	}
+}
+
+func (c counts[K]) release(keys ...K) (unneeded []K) {
+	for _, key := range keys {
+		if c[key]--; c[key] <= 0 {
+			delete(c, key)
+			unneeded = append(unneeded, key)
+		}
+	}
+	return unneeded
 }
 
 // A Kept snapshot's Manifest does not change once it is finished.
@@ -79,268 +137,329 @@ type Kept struct {
 	// These have the users whom the audit log has named for it since the coordinator started.
 	Readers, Savers sync.Map
 
-	// These are guarded by the store until it is finished.
-	size     int64 // on the disk, which is less than its end if blocks have been dropped
-	end      int64
-	needs    []string // builds
-	finished time.Time
-	draft    *statefile.Draft
+	fileSize int64     // zero unless it is a file
+	finished time.Time // zero while it is a draft
 
-	isUnconfirmed bool // guarded by the store: it is finished, and Confirm has yet to find it safe
+	export atomic.Pointer[snapshot.Export]
+
+	// These are guarded by the store.
+	state
+	isReadLogged bool
+	size         int64
+	holds        []segment.ID
+	needs        []string // builds
 }
 
-// Open takes up the snapshots in a folder, which is made when it is needed.
-func Open(dir string, limits Limits, builds Builds, removing func(name string) error, audit func(user, action, detail string)) *Store {
-	limits.Life = limits.LifeOrDefault()
-	s := &Store{dir: dir, limits: limits, builds: builds, removing: removing, audit: audit, byName: map[string]*Kept{}, byHit: map[string]*Kept{}, removed: map[string]time.Time{}}
-	statefile.Sweep(dir)
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		switch path := filepath.Join(dir, entry.Name()); filepath.Ext(path) {
-		case oldUnfinished, oldDoubt:
-			_ = os.Remove(path) // the next start tries again
-		case Extension:
-			if k, finished, err := load(path); err == nil {
-				s.byName[k.Name] = k
-				s.index(k, finished)
-			} else {
-				slog.Warn("cannot read a snapshot; it is removed once it has expired", "file", path, "error", err)
-				if info, err := entry.Info(); err == nil {
-					time.AfterFunc(time.Until(info.ModTime().Add(limits.Life)), func() { _ = os.Remove(path) })
-				}
-			}
-		}
+// Open takes up the snapshots that the log and the folder have.
+func Open(config Config) (*Store, error) {
+	config.Life, config.HeapLife = config.LifeOrDefault(), cmp.Or(config.HeapLife, defaultHeapLife)
+	s := &Store{
+		config: config, hasDefaultQuota: config.Bytes == 0, byName: map[string]*Kept{}, byHit: map[string]*Kept{}, pending: map[*Kept]bool{}, files: map[*Kept]bool{},
+		removed: map[string]time.Time{}, segments: counts[segment.ID]{}, builds: counts[string]{}, texts: counts[string]{}, used: map[string]int64{},
 	}
-	if limits.Bytes == 0 {
-		room := freeBytes(dir)
-		for _, k := range s.byName {
-			room += k.size
+	err := config.DB.View(func(tx *store.Tx) {
+		if s.hasDefaultQuota {
+			s.config.Bytes = max(leastQuota, quotas.At(tx, defaultKey))
 		}
-		s.limits.Bytes, s.hasDefaultQuota = defaultQuota(room), true
-	} else {
+		for name, ending := range manifests.From(tx, "") {
+			manifest, err := snapshot.ReadManifest(bytes.NewReader(ending), int64(len(ending)))
+			if err != nil {
+				slog.Warn("cannot read a snapshot", "name", name, "error", err)
+				continue
+			}
+			k := &Kept{Manifest: *manifest, Name: name, state: states.At(tx, name)}
+			k.isReadLogged = k.IsRead
+			s.texts.add(string(k.SourcesHash))
+			s.takeNeeds(k)
+			s.list(k, k.Finished, !k.IsSafe)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if s.openFiles(); !s.hasDefaultQuota {
 		s.fit()
 	}
-	return s
+	return s, nil
 }
 
-func load(path string) (k *Kept, finished time.Time, _ error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, finished, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, finished, err
-	}
-	manifest, err := snapshot.ReadManifest(file, info.Size())
-	if err != nil {
-		return nil, finished, err
-	}
-	k = &Kept{Manifest: *manifest, Name: info.Name(), size: min(info.Size(), allocated(info)), end: info.Size(), needs: manifest.Builds()}
-	if k.Finished.IsZero() {
-		return k, info.ModTime(), nil
-	}
-	k.size = k.end - k.Dropped
-	return k, k.Finished, nil
-}
-
-// TakeArrivals takes up the files that have come from other coordinators, if their count has changed.
-func (s *Store) TakeArrivals(count uint64) {
-	s.taking.Lock()
-	defer s.taking.Unlock()
-	if count == s.arrivals {
-		return
-	}
-	s.arrivals = count
-	entries, _ := os.ReadDir(s.dir)
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != Extension || !s.lacks(heading{Name: entry.Name(), Finished: time.Now()}) {
-			continue
+// takeNeeds has a snapshot hold what its manifest and its state say that it needs, and returns what it held before. It needs s.mu.
+func (s *Store) takeNeeds(k *Kept) (before []segment.ID) {
+	ids, counted, size := map[segment.ID]bool{}, map[image.Chunk]bool{}, int64(0)
+	for part := range k.parts(k.NoHeaps == "") {
+		if !counted[part.Image] {
+			size, counted[part.Image] = size+part.Bytes, true
 		}
-		if k, finished, err := load(filepath.Join(s.dir, entry.Name())); err == nil { // Open has told of any other
-			s.takeUp(k, finished)
+		for id := range part.Needs {
+			ids[id] = true
 		}
 	}
+	if k.fileSize == 0 {
+		before, k.holds = k.holds, slices.Collect(maps.Keys(ids))
+		s.segments.add(k.holds...)
+		s.resize(k, size)
+	}
+	if k.needs == nil {
+		k.needs = k.Builds()
+		s.builds.add(k.needs...)
+	}
+	return before
 }
 
-// index needs s.mu, once the store is open. Of two snapshots of one stop, the newer is found, and the older stays until Confirm.
-func (s *Store) index(k *Kept, finished time.Time) {
-	if k.finished.IsZero() { // it is read with no lock from then on
-		k.finished, k.draft = finished, nil
+// resize needs s.mu.
+func (s *Store) resize(k *Kept, size int64) {
+	if s.byName[k.Name] == k && !s.pending[k] {
+		if s.used[k.Owner] += size - k.size; s.used[k.Owner] == 0 {
+			delete(s.used, k.Owner)
+		}
 	}
+	k.size = size
+}
+
+// release deletes those of some segments that no other snapshot holds.
+func (s *Store) release(ids []segment.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if unneeded := s.segments.release(ids...); len(unneeded) > 0 {
+		s.config.Segments.Remove(unneeded...)
+	}
+}
+
+// list lets a finished snapshot be found. It needs s.mu, once the store is open.
+func (s *Store) list(k *Kept, finished time.Time, isPending bool) {
+	s.byName[k.Name], k.finished, s.expireAt = k, finished, minTime(s.expireAt, finished.Add(min(s.config.Life, s.config.HeapLife)))
+	if isPending {
+		s.pending[k] = true
+	} else {
+		s.used[k.Owner] += k.size
+	}
+	s.index(k)
+}
+
+// index needs s.mu. Of two snapshots of one stop, the newer is found, and the older stays until Confirm.
+func (s *Store) index(k *Kept) {
 	if other := s.byHit[k.ID()]; other != nil {
-		if other.finished.After(finished) {
+		if other.finished.After(k.finished) {
 			k = other
 		}
-		k.isUnconfirmed = true
+		s.setPending(k, true)
 	}
 	for _, moment := range k.Moments {
 		s.byHit[moment.Hit.ID] = k
 	}
 }
 
+// setPending needs s.mu.
+func (s *Store) setPending(k *Kept, isPending bool) {
+	size := k.size
+	if s.resize(k, 0); isPending {
+		s.pending[k] = true
+	} else {
+		delete(s.pending, k)
+	}
+	s.resize(k, size)
+}
+
 // Begin starts a user's snapshot, which must be finished or removed.
-func (s *Store) Begin(owner string) (*Kept, error) {
-	k := &Kept{Manifest: snapshot.Manifest{Owner: owner}, Name: rand.Text() + Extension}
-	err := statefile.MakeFolder(s.dir)
+func (s *Store) Begin(owner string) *Kept {
+	k := &Kept{Manifest: snapshot.Manifest{Owner: owner}, Name: rand.Text()}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.byName[k.Name], s.pending[k] = k, true
+	return k
+}
+
+// Hold gives a draft some images that a host has written, and begins their second copies. It fails if the quota has no room for them.
+func (s *Store) Hold(k *Kept, host string, images ...snapshot.Stored) error {
+	var receipts []segment.Receipt
+	var size int64
+	for _, stored := range images {
+		receipts, size = append(receipts, stored.Segments...), size+stored.Bytes
+	}
+	var ids []segment.ID
+	for _, receipt := range receipts {
+		ids = append(ids, receipt.ID)
+	}
+	s.mu.Lock()
+	s.segments.add(ids...)
+	err := s.reserve(k, size)
 	if err == nil {
-		k.draft, err = statefile.Begin(s.dir)
+		k.holds = append(k.holds, ids...)
 	}
-	if err != nil {
-		return nil, err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.byName[k.Name] = k
-	return k, nil
-}
-
-func (s *Store) path(k *Kept) string { return filepath.Join(s.dir, k.Name) }
-
-// Append adds blocks to an unfinished snapshot.
-func (s *Store) Append(k *Kept, blocks ...[]byte) ([]snapshot.Block, error) {
-	data := slices.Concat(blocks...)
-	if err := checkRoom(s.dir, int64(len(data))); err != nil {
-		return nil, err
-	}
-	offset, err := s.reserve(k, int64(len(data)))
-	if err != nil {
-		return nil, err
-	}
-	if _, err := k.draft.WriteAt(data, offset); err != nil {
-		return nil, err
-	}
-	places := make([]snapshot.Block, len(blocks))
-	for i, block := range blocks {
-		places[i], offset = snapshot.Block{Offset: offset, Size: int64(len(block))}, offset+int64(len(block))
-	}
-	return places, nil
-}
-
-// Drop gives back the room of some blocks that an unfinished snapshot will not use, such as those of a process that did not fit.
-func (s *Store) Drop(k *Kept, blocks []snapshot.Block) {
-	var ranges []image.Range
-	for _, block := range blocks {
-		ranges = append(ranges, image.Range{Addr: uint64(block.Offset), Size: uint64(block.Size)})
-	}
-	var freed int64
-	for _, r := range image.Merge(ranges) {
-		if punchHole(k.draft.File, int64(r.Addr), int64(r.Size)) == nil {
-			freed += int64(r.Size)
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	k.size -= freed
-}
-
-// Finish stores a snapshot's manifest. It can be found once it and its builds are safe on the disk.
-// No older snapshot goes before Confirm, so one that fails or is lost costs nothing.
-func (s *Store) Finish(k *Kept) error {
-	s.mu.Lock()
-	k.Finished, k.Dropped = time.Now().Truncate(time.Microsecond), k.end-k.size
 	s.mu.Unlock()
-	places, err := s.Append(k, k.Ending())
-	if err != nil {
-		return err
+	if s.config.Segments.Add(host, receipts...); err != nil { // even then, so that the host is told to delete them
+		s.release(ids)
 	}
-	draft, needs := k.draft, k.Builds()
-	if _, err := snapshot.ReadManifest(draft, places[0].Offset+places[0].Size); err != nil { // or else a restart would lose it
+	return err
+}
+
+// Finish commits a snapshot's manifest, with a block of its sources if that is not nil. It can be found from then on.
+// No older snapshot goes before Confirm, so one that fails or is lost costs nothing.
+func (s *Store) Finish(ctx context.Context, k *Kept, text []byte) error {
+	k.Finished, k.Sources = time.Now().Truncate(time.Microsecond), snapshot.Block{Size: int64(len(text))}
+	ending, hash := k.Ending(), sha256.Sum256(text)
+	if _, err := snapshot.ReadManifest(bytes.NewReader(ending), int64(len(ending))); err != nil { // or else a restart would lose it
 		return fmt.Errorf("its list of steps and processes cannot be read back, so it may be too long: %w", err)
 	}
 	s.mu.Lock()
-	k.needs = needs
+	k.SourcesHash = hash[:]
+	s.texts.add(string(hash[:]))
+	spare, holds := s.takeNeeds(k), k.holds
 	s.mu.Unlock()
+	s.release(spare)
 	var syncs errgroup.Group
-	for _, build := range needs {
-		syncs.Go(func() error { return s.builds.Sync(target.BuildID(build)) })
+	for _, build := range k.needs {
+		syncs.Go(func() error { return s.config.SyncBuild(target.BuildID(build)) })
 	}
 	if err := syncs.Wait(); err != nil {
 		return fmt.Errorf("storing its binaries: %w", err)
 	}
-	if err := errors.Join(draft.SetTime(k.Finished), draft.Commit(s.path(k))); err != nil {
+	if err := s.config.Segments.AwaitListed(ctx, holds...); err != nil {
 		return err
 	}
+	isSafe := s.IsSafe(k)
+	err := s.config.DB.Update(func(tx *store.Tx) {
+		if _, isKnown := sources.Get(tx, string(hash[:])); !isKnown && len(text) > 0 {
+			sources.Put(tx, string(hash[:]), text)
+		}
+		manifests.Put(tx, k.Name, ending)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		k.IsSafe = isSafe
+		states.Put(tx, k.Name, k.state)
+		k.isReadLogged = k.IsRead
+	})
 	s.mu.Lock()
-	k.isUnconfirmed = true
-	s.index(k, k.Finished)
+	if err != nil { // the next leader may find it committed all the same
+		s.segments.add(holds...)
+		time.AfterFunc(time.Minute, func() { s.release(holds) })
+	} else {
+		s.list(k, k.Finished, true)
+	}
+	wasRead := k.IsRead
 	s.mu.Unlock()
-	_ = draft.Close() // it has been synced
-	return nil
+	if err == nil && wasRead {
+		s.NoteRead(k)
+	}
+	return err
 }
 
-// takeUp lists a snapshot that was stored elsewhere. Under a quota that was given, it may itself be the oldest, and go.
-func (s *Store) takeUp(k *Kept, finished time.Time) {
-	s.mu.Lock()
-	s.byName[k.Name] = k
-	s.index(k, finished)
-	s.mu.Unlock()
-	if !s.hasDefaultQuota {
-		s.makeRoom(&Kept{Manifest: snapshot.Manifest{Owner: k.Owner}})
+// saving returns the change that commits a listed snapshot's state.
+func (s *Store) saving(k *Kept) func(*store.Tx) {
+	return func(tx *store.Tx) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.byName[k.Name] == k && k.fileSize == 0 {
+			states.Put(tx, k.Name, k.state)
+		}
 	}
 }
 
 // unlist needs s.mu.
 func (s *Store) unlist(k *Kept) {
-	if delete(s.byName, k.Name); k.draft == nil {
+	wasPending := s.pending[k]
+	s.setPending(k, true)
+	delete(s.pending, k)
+	delete(s.files, k)
+	if delete(s.byName, k.Name); k.fileSize > 0 {
 		s.removed[k.Name] = time.Now()
 	}
-	maps.DeleteFunc(s.byHit, func(_ string, other *Kept) bool { return other == k })
-	for _, older := range s.byName {
-		if k.isUnconfirmed && older.draft == nil && older.ID() == k.ID() {
-			s.index(older, older.finished)
+	if k.finished.IsZero() {
+		return
+	}
+	for _, moment := range k.Moments {
+		if s.byHit[moment.Hit.ID] == k {
+			delete(s.byHit, moment.Hit.ID)
 		}
 	}
+	if wasPending {
+		for _, older := range s.versionsOf(k) {
+			s.index(older)
+		}
+	}
+}
+
+// versionsOf returns the other snapshots of the same stop. It needs s.mu.
+func (s *Store) versionsOf(k *Kept) (others []*Kept) {
+	if kind := k.Moments[0].Hit.Kind; k.Moments[0].Running && kind == api.HitSnapshot { // only a pause can be kept twice
+		return nil
+	}
+	for _, other := range s.byName {
+		if other != k && !other.finished.IsZero() && other.ID() == k.ID() {
+			others = append(others, other)
+		}
+	}
+	return others
 }
 
 // Remove deletes a snapshot. If it was finished, the audit log says who did, or whose it was.
-// It fails if the other coordinators may not have heard, and then deletes this disk's file all the same.
+// It fails if the log may not have heard, and then deletes the snapshot's bytes all the same.
 func (s *Store) Remove(k *Kept, user, action string) error {
 	s.mu.Lock()
-	present, draft := s.byName[k.Name] == k, k.draft
-	if present {
+	isListed := s.byName[k.Name] == k
+	if isListed {
 		s.unlist(k)
 	}
 	s.mu.Unlock()
-	switch {
-	case !present:
-	case draft != nil:
-		_ = errors.Join(draft.Close(), os.Remove(s.path(k))) // it has that name only if its folder could not be synced
-	default:
-		return s.erase(k, user, action)
+	if !isListed {
+		return nil
 	}
-	return nil
+	return s.erase(user, action, k)
 }
 
-func (s *Store) erase(k *Kept, user, action string) error {
-	s.audit(user, action, "hit "+k.ID())
-	told := s.removing(k.Name)
-	if err := statefile.Remove(s.path(k)); err != nil {
-		slog.Warn("cannot remove a snapshot", "error", err)
-	}
-	return told
-}
-
-// Expire removes the snapshots whose time is up.
-func (s *Store) Expire(now time.Time) {
-	for _, k := range s.List() {
-		if now.Sub(k.finished) > s.limits.Life {
-			_ = s.Remove(k, k.Owner, "snapshot expired") // the next leader does it again
+// erase follows unlist. With no user, the audit log names each snapshot's owner.
+func (s *Store) erase(user, action string, all ...*Kept) (err error) {
+	var inLog []*Kept
+	var holds []segment.ID
+	for _, k := range all {
+		if !k.finished.IsZero() {
+			s.config.Audit(cmp.Or(user, k.Owner), action, "hit "+k.ID())
 		}
+		if k.fileSize > 0 {
+			err = cmp.Or(s.eraseFile(k), err)
+		} else if k.SourcesHash != nil {
+			inLog = append(inLog, k)
+		}
+		s.mu.Lock()
+		s.builds.release(k.needs...)
+		holds, k.holds = append(holds, k.holds...), nil
+		s.mu.Unlock()
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	maps.DeleteFunc(s.removed, func(_ string, at time.Time) bool { return now.Sub(at) > time.Hour })
+	defer s.release(holds)
+	if len(inLog) == 0 {
+		return err
+	}
+	return cmp.Or(store.InBatches(s.config.DB, slices.Values(inLog), func(*Kept) int { return 0 }, func(tx *store.Tx, batch []*Kept) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, k := range batch {
+			manifests.Delete(tx, k.Name)
+			states.Delete(tx, k.Name)
+			for _, hash := range s.texts.release(string(k.SourcesHash)) {
+				sources.Delete(tx, hash)
+			}
+		}
+	}), err)
 }
 
 // List returns the finished snapshots, oldest first.
 func (s *Store) List() []*Kept {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	list := slices.DeleteFunc(slices.Collect(maps.Values(s.byName)), func(k *Kept) bool { return k.finished.IsZero() })
-	slices.SortFunc(list, compareAges)
-	return list
+	return finishedOf(slices.Collect(maps.Values(s.byName)))
+}
+
+func finishedOf(all []*Kept) []*Kept {
+	all = slices.DeleteFunc(all, func(k *Kept) bool { return k.finished.IsZero() })
+	slices.SortFunc(all, compareAges)
+	return all
+}
+
+// Pending returns the finished snapshots that may not be safe yet, oldest first.
+func (s *Store) Pending() []*Kept {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return finishedOf(slices.Collect(maps.Keys(s.pending)))
 }
 
 // compareAges puts the older first. An earlier release's backup gives all its snapshots one time.
@@ -356,58 +475,36 @@ func (s *Store) Find(hit string) *Kept {
 }
 
 // Needs reports whether some snapshot needs a build.
-func (s *Store) Needs(build string) bool { return slices.Contains(s.Needed(), build) }
-
-// Needed returns the builds of every snapshot.
-func (s *Store) Needed() (builds []string) {
+func (s *Store) Needs(build string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, k := range s.byName {
-		builds = append(builds, k.needs...)
-	}
-	return builds
+	return s.builds[build] > 0
+}
+
+// Needed returns the builds of every snapshot.
+func (s *Store) Needed() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.builds))
+}
+
+// Keeper is the segments.Keeper of snapshots' segments.
+func (s *Store) Keeper() (func(segment.ID) bool, error) {
+	return func(id segment.ID) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.segments[id] > 0
+	}, nil
 }
 
 // Describe sums up a finished snapshot.
 func (s *Store) Describe(k *Kept) api.Snapshot {
-	about := api.Snapshot{Hit: k.Moments[0].Hit, Steps: len(k.Moments) - 1, Builds: k.Builds(), Bytes: k.size, HeldMS: float64(k.Held.Microseconds()) / 1000, Expires: k.finished.Add(s.limits.Life).UTC()}
+	about := api.Snapshot{Hit: s.Moment(k, 0).Hit, Steps: len(k.Moments) - 1, Builds: k.Builds(), HeldMS: float64(k.Held.Microseconds()) / 1000, Expires: k.finished.Add(s.config.Life).UTC()}
 	about.Processes, about.Paused = k.Processes(), !k.Moments[0].Running
-	return about
-}
-
-// Read returns a part of the file with a name, which may be unfinished. It is short at the file's end.
-func (s *Store) Read(name string, at snapshot.Block) ([]byte, error) {
-	if at.Offset < 0 || at.Size < 0 || at.Size > snapshot.MaxBlock {
-		return nil, rpc.Errorf(rpc.Invalid, "a snapshot is read from an offset in it, %d MiB at a time at most", snapshot.MaxBlock>>20)
-	}
 	s.mu.Lock()
-	k := s.byName[name]
-	var draft *statefile.Draft
-	if k != nil {
-		draft = k.draft
+	defer s.mu.Unlock()
+	if about.Bytes = k.size; k.hasSpareHeaps() && s.config.HeapLife < s.config.Life {
+		about.HeapsExpire = k.finished.Add(s.config.HeapLife).UTC()
 	}
-	s.mu.Unlock()
-	if k == nil {
-		return nil, rpc.Errorf(rpc.NotFound, "the snapshot has expired, or was removed")
-	}
-	if draft != nil {
-		if data, err := readBlock(draft, at); !errors.Is(err, os.ErrClosed) { // or else it has just been finished
-			return data, err
-		}
-	}
-	file, err := os.Open(s.path(k))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return readBlock(file, at)
-}
-
-func readBlock(file io.ReaderAt, at snapshot.Block) ([]byte, error) {
-	data := make([]byte, at.Size)
-	n, err := file.ReadAt(data, at.Offset)
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return data[:n], err
+	return about
 }

@@ -205,7 +205,7 @@ func (s Scene) position(user, path string) readerapi.Position {
 }
 
 func (s Scene) subjectOf(member snapshot.Member) (subject readerapi.Subject, err error) {
-	at := readerapi.Kept{File: s.Kept.Name, Dump: member.Dump, Sources: s.Kept.Sources}
+	at := readerapi.Kept{File: s.Kept.Name, Image: member.Image(), Sources: s.Kept.Sources}
 	if s.early != nil {
 		at, err = s.early.Locate(member.Process.Incarnation)
 	}

@@ -120,7 +120,7 @@ func (c *Service) sceneOf(ctx context.Context, hit string) (Scene, error) {
 		return live, err
 	}
 	c.noteReading(ctx, kept, kept.ID())
-	return Scene{Service: c, Kept: kept, Moment: &kept.Moments[slices.IndexFunc(kept.Moments, func(m snapshot.Moment) bool { return m.Hit.ID == hit })]}, nil
+	return Scene{Service: c, Kept: kept, Moment: c.Snapshots.Moment(kept, slices.IndexFunc(kept.Moments, func(m snapshot.Moment) bool { return m.Hit.ID == hit }))}, nil
 }
 
 func (c *Service) noteReading(ctx context.Context, kept *snapshots.Kept, hit string) {
@@ -128,12 +128,13 @@ func (c *Service) noteReading(ctx context.Context, kept *snapshots.Kept, hit str
 	if _, again := kept.Readers.LoadOrStore(user, true); !again {
 		c.Audit.Post(user, "read snapshot", "hit "+hit)
 	}
+	c.Snapshots.NoteRead(kept)
 }
 
 // noteOfEnded returns the note of a hit that was listed while its snapshot was being stored, now that it no longer is.
 func (c *Service) noteOfEnded(ctx context.Context, hit string) string {
 	if kept := c.Snapshots.Find(hit); kept != nil {
-		return kept.Moments[0].Hit.Note
+		return c.Snapshots.Moment(kept, 0).Hit.Note
 	}
 	job := c.Floor.JobOf(hit)
 	if job == nil {
@@ -271,7 +272,9 @@ func ReadIn[Request, Reply any](ctx context.Context, s Scene, method rpc.Method[
 		return reply, cmp.Or(s.checkStill(), err)
 	}
 	member := s.Moment.Member(incarnation)
-	if member.Gap != "" {
+	if member.Gap != "" && incarnation == s.Moment.Incarnation {
+		return reply, rpc.Errorf(rpc.NotFound, "hit %s: %s: %s", s.Moment.Hit.ID, member.Process.Name, member.Lacks)
+	} else if member.Gap != "" {
 		return reply, errNotKept
 	}
 	ctx, cancel := context.WithTimeout(ctx, reach.ReadTimeout)
@@ -288,7 +291,7 @@ func ReadIn[Request, Reply any](ctx context.Context, s Scene, method rpc.Method[
 		return readers.Call(ctx, s.Readers, build, method, readerapi.About[Request]{Subject: subject, Request: request})
 	}
 	if s.early == nil {
-		return read(readerapi.Kept{File: s.Kept.Name, Dump: member.Dump, Sources: s.Kept.Sources})
+		return read(readerapi.Kept{File: s.Kept.Name, Image: member.Image(), Sources: s.Kept.Sources})
 	}
 	at, err := s.early.Locate(incarnation)
 	if err == nil {
@@ -321,7 +324,7 @@ var errNotKept = rpc.Errorf(rpc.NotFound, "that process is not in this snapshot"
 
 // KeptStack reads the stack of a snapshot's hit. Every expression needs its frames, so those are remembered.
 func (s Scene) KeptStack(ctx context.Context, detail api.Detail) (frames []api.Frame, err error) {
-	key := fmt.Sprint(s.Kept.Name, s.Moment.Hit.ID, s.early == nil, s.groups)
+	key := fmt.Sprint(s.Kept.Name, s.Moment.Hit.ID, s.early == nil, s.groups, s.Moment.Hit.Note) // the note changes with what can be read
 	if !detail.Locals {
 		return s.keptFrames.Get(key, func() ([]api.Frame, error) { return s.readStack(s.Ctx, s.start(), detail) })
 	}

@@ -267,12 +267,17 @@ func (c *Service) GetHits(ctx context.Context, request api.HitsRequest) (api.Hit
 		if kept != nil && !kept.Private && hit.Kind == api.HitCapture { // an agent that has restarted knew nothing of its snapshot
 			hit.Kind = api.HitSnapshot
 		}
-		if kept != nil && hit.Kind == api.HitSnapshot { // it may have come from another coordinator after it was given up for lost
-			hit.Note = kept.Moments[0].Hit.Note
+		isLost := false
+		if kept != nil && (hit.Kind == api.HitSnapshot || MayRead(ctx, kept)) {
+			now := c.Snapshots.Moment(kept, 0)
+			isLost = now.Member(now.Incarnation).Gap == api.GapNotKept
+			if hit.Kind == api.HitSnapshot || now.Hit.Note != kept.Moments[0].Hit.Note { // it may have been given up for lost before it was found
+				hit.Note = now.Hit.Note
+			}
 		}
 		hit.NoteDoubt()
-		hit.Kept = c.Backlog.Find(hit.ID) != nil || MayRead(ctx, kept)
-		hit.Storing, hit.Place = storing[hit.ID] || kept != nil && !c.Blobs.HasStored(kept.Name, kept.Builds()), places[hit.ID]
+		hit.Kept = c.Backlog.Find(hit.ID) != nil || MayRead(ctx, kept) && !isLost
+		hit.Storing, hit.Place = storing[hit.ID] || kept != nil && c.Snapshots.IsStoring(kept), places[hit.ID]
 	}
 	return list, cmp.Or(err, c.Hits.MarkStoring(list.Hits, c.Blobs.Unstored), c.Tickets.CheckRevoked(ctx))
 }

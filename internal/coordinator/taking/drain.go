@@ -33,11 +33,11 @@ func (c *Service) Drain(ctx context.Context) {
 	}
 }
 
-// isBeingMirrored reports whether a hit's snapshot is on this disk, and on its way to another with no fault so far.
+// isBeingMirrored reports whether the binaries of a hit's snapshot are on their way to another coordinator, with no fault so far.
 func (c *Service) isBeingMirrored(hit string) bool {
 	kept := c.Snapshots.Find(hit)
 	files, _ := c.Blobs.Storing()
-	return kept != nil && files > 0 && c.Blobs.Problem(kept.Name, kept.Builds()) == nil
+	return kept != nil && files > 0 && c.Blobs.Problem(kept.Builds()) == nil
 }
 
 func (c *Service) stillUnstored(hits []string) []string {

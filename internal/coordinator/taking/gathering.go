@@ -54,13 +54,12 @@ type copied struct {
 	failure    error                // why it was not made
 	previewed  *hostapi.DumpRequest // nil unless its host has only a fork so far
 
-	lacks    atomic.Pointer[string] // set once it is made
-	isInFile atomic.Bool            // with its block, so its host may drop it
-	// These are final once moved is closed.
+	lacks      atomic.Pointer[string] // set once it is made
+	isWritten  atomic.Bool            // whole and own are set, so its host may drop it
+	whole, own snapshot.Part
+	// Lost is final once moved is closed.
 	moved chan struct{}
-	image image.Image
-	block snapshot.Block // a record's steps get theirs only at its end
-	lost  error          // on the way
+	lost  error // on the way
 }
 
 // lacksShown names a process that has no copy, though someone has read its frames in this stop. The stop's recorded stack has those.
@@ -170,15 +169,17 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 	})
 }
 
-// moment describes what was gathered. Place gives the block of each copy, or why it has none.
-func (g *gathering) moment(place func(*copied) (snapshot.Block, error)) snapshot.Moment {
+// moment describes what was gathered. Until its copies have been moved, it names no images.
+func (g *gathering) moment(isMoved bool) snapshot.Moment {
 	moment := snapshot.Moment{Hit: g.hit.Hit, Incarnation: g.hit.At.Incarnation, Thread: g.thread, Callers: g.walk.callers}
 	moment.Unasked = g.walk.unasked || g.walk.isLate || g.walk.isUnheld
 	_, moment.Running = g.hit.Reading.(*sighting)
 	for _, c := range g.members {
 		member, err := snapshot.Member{Process: c.Process}, c.failure
-		if c.isMade {
-			member.Dump, err = place(c)
+		if c.isMade && isMoved {
+			if err = c.lost; err == nil {
+				member.Whole, member.Own = c.whole, c.own
+			}
 		}
 		switch {
 		case err == nil && c.needsPause:

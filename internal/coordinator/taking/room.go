@@ -53,7 +53,7 @@ func (g *gathering) askWithRoom(ctx context.Context, host *backlog.Host, process
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer g.ticket.NoteWait()()
-	go g.renewDump(ctx, &copied{Resident: process, name: request.Name}) // its glance, if it has one
+	go g.renewDump(ctx, &copied{Resident: process, name: request.Name}) //nolint:errcheck // for its glance, if it has one; its copying meets any error
 	go func() {
 		for ; ctx.Err() == nil && !isHopeless(); notify.Sleep(ctx, roomPeriod) {
 			host.Hurry()

@@ -29,6 +29,7 @@ import (
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/coordinator/recovery"
+	"lull.example/lull/internal/coordinator/segments"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/coordinator/stacks"
 	"lull.example/lull/internal/hostapi"
@@ -89,7 +90,7 @@ func (c *Service) awaitOutcome(ctx context.Context, hit string) (hostapi.Taken, 
 	}
 	c.Snapshots.TakeArrivals(c.Blobs.Arrivals()) // the last leader may have stored it
 	if kept := c.Snapshots.Find(hit); kept != nil {
-		taken := hostapi.Taken{Kept: true, Storing: !c.IsSafe(kept), Note: kept.Moments[0].Hit.Note, LetGo: kept.Moments[0].Hit.LetGo}
+		taken := hostapi.Taken{Kept: true, Storing: c.Snapshots.IsStoring(kept), Note: kept.Moments[0].Hit.Note, LetGo: kept.Moments[0].Hit.LetGo}
 		if taken.Storing {
 			taken.Stack = c.stackOf(hit)
 		}
@@ -110,9 +111,18 @@ func isFault(failure error) bool {
 	return errors.Is(failure, errRestarted) || errors.Is(failure, snapshots.ErrBusy) || errors.Is(failure, floor.ErrPauseEnded) || errors.Is(failure, context.Canceled)
 }
 
-func (c *Service) GetBlock(_ context.Context, request readerapi.BlockRequest) ([]byte, error) {
-	c.Blobs.NoteReading(blobs.Snapshots + request.File)
-	return c.Snapshots.Read(request.File, request.Block)
+func (c *Service) GetBlock(ctx context.Context, request readerapi.BlockRequest) ([]byte, error) {
+	if request.Chunk.Segment == 0 {
+		c.Blobs.NoteReading(blobs.Snapshots + request.File)
+		return c.Snapshots.Read(request.File, snapshot.BlockOf(request.Chunk))
+	}
+	blocks, err := c.Segments.Read(ctx, snapshot.ExtentOf(request.Chunk))
+	if err != nil && c.Segments.WasRemoved(request.Chunk.Segment) {
+		return nil, rpc.Errorf(rpc.NotFound, "that part of it has expired, or was removed")
+	} else if err != nil {
+		return nil, err
+	}
+	return blocks[0], nil
 }
 
 func (c *Service) GetSnapshots(ctx context.Context, _ api.None) (list api.SnapshotList, _ error) {
@@ -122,7 +132,7 @@ func (c *Service) GetSnapshots(ctx context.Context, _ api.None) (list api.Snapsh
 	list.Incomplete = c.Recovery.MissingSnapshots()
 	for _, kept := range c.Snapshots.List() {
 		about := c.Snapshots.Describe(kept)
-		about.Hit.Storing = !c.IsSafe(kept)
+		about.Hit.Storing = c.Snapshots.IsStoring(kept)
 		list.Snapshots = append(list.Snapshots, about)
 	}
 	return list, nil
@@ -162,8 +172,8 @@ func (c *Service) unstored() (ids []string) {
 			ids = append(ids, job.Hit)
 		}
 	}
-	for _, kept := range c.Snapshots.List() {
-		if hit := kept.Moments[0].Hit.ID; !c.IsSafe(kept) && !slices.Contains(ids, hit) {
+	for _, kept := range c.Snapshots.Pending() {
+		if hit := kept.Moments[0].Hit.ID; c.Snapshots.IsStoring(kept) && !slices.Contains(ids, hit) {
 			ids = append(ids, hit)
 		}
 	}
@@ -212,6 +222,7 @@ type Service struct {
 	Hits      *hits.Store
 	Counts    *counts.Counts
 	Snapshots *snapshots.Store
+	Segments  *segments.Index
 	Readers   *readers.Pool
 	Recovery  *recovery.Service
 	Blobs     *blobs.Store
@@ -230,7 +241,6 @@ type Service struct {
 	copying   sync.Map // by hit, a channel that is closed once its snapshot can be read
 	sightings sync.Map // of *sighting, by name, until their verdicts
 	stacks    sync.Map // of image.Stack, by hit; see stackOf
-	known     knownChunks
 	delays    delay.Ledger[hostapi.Work]
 	naming    sync.Once
 	name      string
@@ -317,7 +327,7 @@ func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part 
 		if err := check(blobs.Snapshots+kept.Name, func() error { return c.Snapshots.Check(ctx, kept) }); err != nil {
 			return part, err
 		}
-		part.Data, err = c.Snapshots.Read(kept.Name, snapshot.Block{Offset: request.Offset, Size: savedPartBytes})
+		part.Data, err = c.Snapshots.Export(ctx, kept, snapshot.Block{Offset: request.Offset, Size: savedPartBytes})
 		return part, err
 	}
 	if !slices.Contains(part.Snapshot.Builds, request.Build) {

@@ -35,7 +35,7 @@ type taking struct {
 	cancel    context.CancelFunc
 	began     time.Time
 	record    string // its hit's id, if it has steps
-	draft     func() (*snapshots.Kept, error)
+	draft     func() *snapshots.Kept
 	held      time.Duration
 	latest    *gathering // the last that was begun
 	moments   []*gathering
@@ -52,7 +52,7 @@ type taking struct {
 func (c *Service) Taker(job floor.JobBegun) floor.Taker {
 	t := &taking{Service: c, job: job, began: time.Now(), resumed: make(chan struct{}), closeReadable: func() {}}
 	t.ctx, t.cancel = context.WithCancel(c.Ctx)
-	t.draft = sync.OnceValues(func() (*snapshots.Kept, error) { return c.Snapshots.Begin(job.User) })
+	t.draft = sync.OnceValue(func() *snapshots.Kept { return c.Snapshots.Begin(job.User) })
 	if job.Kind == api.JobRecord {
 		t.record = job.Hit.ID
 	}
@@ -189,11 +189,7 @@ func (t *taking) Store(ctx context.Context, store floor.Store) (api.Hit, error) 
 
 // show lets a moment be read from wherever its copies are, until hide is called.
 func (t *taking) show(g *gathering) (hide func()) {
-	draft, err := t.draft()
-	if err != nil { // so its storing is about to fail
-		return func() {}
-	}
-	moment := g.moment(func(*copied) (snapshot.Block, error) { return snapshot.Block{}, nil })
+	draft, moment := t.draft(), g.moment(false)
 	moment.Hit.Storing = true
 	t.review(&moment.Hit, []snapshot.Moment{moment}, lack{})
 	t.audit([]snapshot.Moment{moment})
@@ -207,43 +203,24 @@ func (t *taking) audit(moments []snapshot.Moment) {
 	t.Audit.Post(t.job.User, "snapshot", fmt.Sprintf("hit %s (processes: %d, steps: %d)", moments[0].Hit.ID, len(moments[0].Members), len(moments)-1))
 }
 
-// place returns the block of a copy that has been moved. For a record's step, it first writes that and its base's.
-func (t *taking) place(kept *snapshots.Kept, c *copied) (snapshot.Block, error) {
-	if c.lost == nil && c.block.Size == 0 {
-		var base snapshot.Block
-		if base, c.lost = t.place(kept, c.base); c.lost == nil {
-			c.image.Memory.Base = base.Chunk(image.Zstd)
-			c.lost = t.writeImage(kept, c)
-		}
-	}
-	if c.lost != nil {
-		return snapshot.Block{}, c.lost
-	}
-	return c.block, nil
-}
-
 // finish stores the snapshot. Its hit has a note of all that it lacks, which begins with the floor's.
 func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
 	ofSteps := lackOfSteps(store.Note, store.MetFault)
 	t.moves.Wait()
-	kept, err := t.draft()
-	if err != nil {
-		return api.Hit{}, err
-	}
+	kept := t.draft()
 	defer func() {
 		if err != nil {
 			_ = t.Snapshots.Remove(kept, "", "") // only a finished one can fail
 		}
 	}()
-	place := func(c *copied) (snapshot.Block, error) { return t.place(kept, c) }
 	for i, g := range t.moments {
-		if _, err := place(g.members[g.hit.At.Incarnation]); err != nil && i == 0 {
+		if err := g.members[g.hit.At.Incarnation].lost; err != nil && i == 0 {
 			return api.Hit{}, err
 		} else if err != nil {
 			ofSteps = lackOfSteps(fmt.Sprintf("only %d steps could be stored: %v", i-1, err), isFault(err))
 			break
 		}
-		kept.Moments = append(kept.Moments, g.moment(place))
+		kept.Moments = append(kept.Moments, g.moment(true))
 		for _, member := range kept.Moments[i].Members {
 			isNeeded := t.job.Kind == api.JobKeep || store.Whole && g.members[member.Process.Incarnation].isMade
 			if isNeeded && member.Gap != "" && member.Lacks != "" {
@@ -259,12 +236,14 @@ func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
 	replaced := t.Snapshots.Find(t.job.Hit.ID) // a stop may be kept again, with a variable set since
 	kept.Held, kept.Private = t.held, t.job.Kind == api.JobRescue && (replaced == nil || replaced.Private)
 	t.review(&first.Hit, kept.Moments, ofSteps)
-	if sources := t.sources(kept); len(sources) > 0 {
-		if places, err := t.Snapshots.Append(kept, snapshot.Pack(sources)); err == nil { // or else a checkout must serve
-			kept.Sources = places[0]
-		}
+	var text []byte
+	if sources := t.sources(kept); len(sources) > 0 { // or else a checkout must serve
+		text = snapshot.Pack(sources)
 	}
-	if err := t.Snapshots.Finish(kept); err != nil {
+	if store.Whole && t.job.Kind != api.JobRescue { // its user has read that stop, and asked to keep it
+		t.Snapshots.NoteRead(kept)
+	}
+	if err := t.Snapshots.Finish(t.ctx, kept, text); err != nil {
 		return api.Hit{}, err
 	}
 	if !t.isReadEarly() {

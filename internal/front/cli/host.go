@@ -45,6 +45,7 @@ type coordinatorOptions struct {
 	idleLimit, maxLag           time.Duration
 	snapshotDisk                client.ByteSize
 	snapshotLife                time.Duration
+	heapLife                    time.Duration
 }
 
 func (o *coordinatorOptions) flags() *pflag.FlagSet {
@@ -62,7 +63,8 @@ func (o *coordinatorOptions) flags() *pflag.FlagSet {
 	flags.DurationVar(&o.idleLimit, "idle-limit", 0, "how long a pause lasts while its user does nothing and others wait (default 2m)")
 	flags.BoolVar(&o.unreachableIsGone, "unreachable-is-gone", false, "drop a host that nobody can reach, even if it had services; one that was only cut off returns with its clock ahead")
 	flags.StringVar(&o.goneCheck, "gone-check", "", "run this `program` with a silent host's name, machine id and boot id; exit 0 says that this boot has ended")
-	flags.Var(&o.snapshotDisk, "snapshot-disk", "the most disk that all snapshots take; one user's take a quarter of that `size` (default: half of the disk's room, from 10GB to 40GB)")
+	flags.Var(&o.snapshotDisk, "snapshot-disk", "the most that all snapshots take, not counting their second copies; one user's take a quarter of that `size` (default: three quarters of what the hosts can hold, or 10GB)")
+	flags.DurationVar(&o.heapLife, "heap-life", 0, "how long a snapshot that nobody has read keeps more than its request's own pages (default 1h)")
 	flags.DurationVar(&o.snapshotLife, "snapshot-life", 0, "how long a snapshot is kept (default 24h)")
 	return flags
 }
@@ -87,7 +89,7 @@ func upCommand() *cobra.Command {
 	cmd.Flags().AddFlagSet(new(coordinatorOptions).flags())
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
-		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tls-cert", "tls-key", "tightest-timeout", "step-wall-clock", "hold-limit", "idle-limit", "max-lag", "snapshot-disk", "snapshot-life", "snapshot-wait", "unreachable-is-gone", "gone-check")}
+		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tls-cert", "tls-key", "tightest-timeout", "step-wall-clock", "hold-limit", "idle-limit", "max-lag", "snapshot-disk", "snapshot-life", "heap-life", "snapshot-wait", "unreachable-is-gone", "gone-check")}
 		if len(args) > 0 {
 			config.Fleet = args[0]
 		}
@@ -159,6 +161,7 @@ type agentOptions struct {
 	podDir                        string
 	users                         []int
 	snapshotMemory                client.ByteSize
+	disk                          client.ByteSize
 }
 
 func agentCommand() *cobra.Command {
@@ -172,6 +175,7 @@ func agentCommand() *cobra.Command {
 	// Turn it on for the users that you trust with that. See journal/switches.md.
 	cmd.Flags().IntSliceVar(&options.users, "allow-user", nil, "let this `uid` use \"lull run\" too; the agent then needs root or CAP_SYS_PTRACE")
 	cmd.Flags().Var(&options.snapshotMemory, "snapshot-memory", "the most memory that this host lends to snapshots at a time; a process beyond that `size` is copied in part (default 256MB)")
+	cmd.Flags().Var(&options.disk, "disk", "the most disk that this host gives to snapshots and hits, with the second copies of other hosts' (`size`; default 20GB)")
 	cmd.Flags().StringVar(&options.podDir, "pod-dir", "", "serve a Kubernetes node's pods through this `folder`")
 	cmd.Flags().Lookup("pod-dir").Hidden = true
 	fleet := cmd.Flags().String("fleet", "", "also run this host's services from a fleet `file`")
@@ -189,7 +193,7 @@ func agentCommand() *cobra.Command {
 		case options.name == "":
 			return usageError(cmd, "--fleet needs --name, to pick this host's services")
 		}
-		host := up.Host{Name: options.name, Ticket: options.join, Options: passOn(cmd.Flags(), "listen", "advertise", "snapshot-memory")}
+		host := up.Host{Name: options.name, Ticket: options.join, Options: passOn(cmd.Flags(), "listen", "advertise", "snapshot-memory", "disk")}
 		for _, uid := range options.users {
 			host.Options = append(host.Options, fmt.Sprint("--allow-user=", uid))
 		}

@@ -74,7 +74,7 @@ func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error
 		}
 		config.Certificate = certificate.Current
 	}
-	config.Snapshots = snapshots.Limits{Bytes: int64(o.snapshotDisk), Life: o.snapshotLife}
+	config.Snapshots = snapshots.Limits{Bytes: int64(o.snapshotDisk), Life: o.snapshotLife, HeapLife: o.heapLife}
 	if !o.noReader {
 		config.Reader = []string{"reader", "--child", "--listen=127.0.0.1:0"}
 	}
@@ -116,7 +116,7 @@ func hideTicket(_ *cobra.Command, ticket string) error {
 
 func runAgent(cmd *cobra.Command, h home.Home, o agentOptions) error {
 	return untilSignal(cmd, func(ctx context.Context) error {
-		return watchdog.Run(ctx, watchdog.Config{Home: h, Join: o.join, Name: o.name, Users: o.users, PodDir: o.podDir, SnapshotMemory: int(o.snapshotMemory), Listen: o.listen, Advertise: o.advertise})
+		return watchdog.Run(ctx, watchdog.Config{Home: h, Join: o.join, Name: o.name, Users: o.users, PodDir: o.podDir, SnapshotMemory: int(o.snapshotMemory), Disk: int64(o.disk), Listen: o.listen, Advertise: o.advertise})
 	})
 }
 

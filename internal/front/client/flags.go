@@ -90,7 +90,7 @@ const leastTimeout = 14 * time.Millisecond
 
 // An option with one of these names would mean something else if it were zero or empty, as a script's unset variable is.
 var (
-	notZero  = strings.Fields("for snapshot-life snapshot-wait hold-limit idle-limit max-lag tightest-timeout last count stop goroutine breakpoint times record")
+	notZero  = strings.Fields("for snapshot-life heap-life snapshot-wait hold-limit idle-limit max-lag tightest-timeout last count stop goroutine breakpoint times record")
 	notEmpty = strings.Fields("if changes hit process group log hit-count trace label user fleet restore")
 )
 

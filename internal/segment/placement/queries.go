@@ -66,6 +66,12 @@ func (t *Table) Problem(id segment.ID, length int64) error {
 	return problem
 }
 
+// IsStalled reports whether a segment that lacks a copy has no place to go to, or has failed to get there again and again.
+func (t *Table) IsStalled(id segment.ID) bool {
+	e := t.entries[id]
+	return e == nil || e.Safe < e.Length && !t.unplanned[id] && (len(e.copying) == 0 || e.isStuck)
+}
+
 // Owed counts the segments that a leaving place has yet to hand over. Stuck counts those of them which no other place will take.
 func (t *Table) Owed(name string) (owed, stuck int) {
 	others := 0
