@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/statefile"
 )
 
 func must[V any](value V, err error) V {
@@ -183,5 +184,13 @@ func BenchmarkWriteAndCopy(b *testing.B) {
 			must(s.List(b.Context(), ListRequest{Fence: "f"}))
 			must(s.Drop(b.Context(), DropRequest{"f", []ID{r.ID}}))
 		}
+	}
+}
+
+func TestTheDiskIsNotFilled(t *testing.T) {
+	t.Setenv(statefile.ReserveVariable, "100%")
+	s := Open(t.TempDir(), 1<<60)
+	if _, _, err := s.Stream(Hits).Append(block(0)); !errors.Is(err, ErrFull) || s.Room().Free >= 0 {
+		t.Errorf("got %v, with the room %+v", err, s.Room())
 	}
 }

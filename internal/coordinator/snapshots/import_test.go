@@ -14,11 +14,10 @@ import (
 )
 
 func TestOnlyALostSnapshotIsImported(t *testing.T) {
-	open := func(dir string, limits Limits) *Store { return Open(dir, limits, nil, tellNobody, quietly) }
-	first := open(t.TempDir(), Limits{})
-	must.Succeed(t, put(first, "ada", "old", 200_000))
+	first := open(t, Limits{})
+	path := putFile(t, first, "old", 200_000, 0)
 	kept := first.Find("old")
-	saved := slices.Concat(must.Get(json.Marshal(heading{kept.Name, kept.finished, kept.end})), []byte("\n"), must.Get(os.ReadFile(first.path(kept))))
+	saved := slices.Concat(must.Get(json.Marshal(heading{kept.Name, kept.finished, kept.fileSize})), []byte("\n"), must.Get(os.ReadFile(path)))
 	var wasRemoved bool
 	expect := func(s *Store, want string) {
 		t.Helper()
@@ -28,19 +27,19 @@ func TestOnlyALostSnapshotIsImported(t *testing.T) {
 		}
 	}
 
-	dir := t.TempDir()
-	expect(open(dir, Limits{}), "[old]")
-	if got := open(dir, Limits{}).Find("old"); got == nil || !got.finished.Equal(kept.finished) || got.end != kept.end {
+	second := open(t, Limits{})
+	expect(second, "[old]")
+	if got := second.restart(Limits{}).Find("old"); got == nil || !got.finished.Equal(kept.finished) || got.fileSize != kept.fileSize {
 		t.Fatalf("after a restart it is %+v", got)
 	}
-	expect(open(t.TempDir(), Limits{Life: time.Nanosecond}), "[]")
+	expect(open(t, Limits{Life: time.Nanosecond}), "[]")
 
-	crowded := open(t.TempDir(), Limits{Bytes: 400_000})
+	crowded := open(t, Limits{Bytes: 400_000})
 	must.Succeed(t, put(crowded, "ada", "new", 99_000))
 	expect(crowded, "[new]")
 
 	must.Succeed(t, first.Remove(kept, "ada", "discard snapshot"))
 	expect(first, "[]")
 	wasRemoved = true
-	expect(open(t.TempDir(), Limits{}), "[]")
+	expect(open(t, Limits{}), "[]")
 }

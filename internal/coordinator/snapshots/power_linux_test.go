@@ -10,7 +10,9 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/builds"
+	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
 )
@@ -32,30 +34,35 @@ func TestALossOfPowerKeepsWhatWasListed(t *testing.T) {
 	if output, err := exec.Command("mkfs.ext4", "-q", disk, "32M").CombinedOutput(); err != nil {
 		t.Skipf("it needs mkfs.ext4: %v %s", err, output)
 	}
-	open := func(root string) (*Store, *builds.Store) {
-		binaries := builds.Open(filepath.Join(root, "home", "builds"))
-		return Open(filepath.Join(root, "home", "snapshots"), Limits{}, binaries, tellNobody, quietly), binaries
+	openIn := func(root string) (*Store, *builds.Store, *segment.Store) {
+		binaries, config := builds.Open(filepath.Join(root, "home", "builds")), open(t, Limits{}).config
+		config.DB, config.SyncBuild = must.Get(store.Open(filepath.Join(root, "db"), store.Migration{})), binaries.Sync
+		t.Cleanup(func() { must.Succeed(t, config.DB.Close()) })
+		return must.Get(Open(config)), binaries, segment.Open(filepath.Join(root, "host", "segments"), 0)
 	}
-	s, binaries := open(mount(t, disk))
+	s, binaries, disks := openIn(mount(t, disk))
 	must.Succeed(t, os.WriteFile(source, []byte("package main\nfunc main() {}\n"), 0o600))
 	must.Succeed(t, exec.Command("go", "build", "-o", program, source).Run())
 	binary := must.Get(os.ReadFile(program))
 	build := must.Get(target.Identify(bytes.NewReader(binary)))
 
-	must.Succeed(t, put(s, "ada", "discarded", 100))
+	discarded := s.Begin("ada")
+	discarded.Moments = []snapshot.Moment{{Hit: api.Hit{ID: "discarded"}}}
+	must.Succeed(t, s.Finish(t.Context(), discarded, nil))
 	must.Succeed(t, binaries.Put(build, func(file *os.File) error {
 		_, err := file.Write(binary)
 		return err
 	}))
-	k := must.Get(s.Begin("ada"))
+	k := s.Begin("ada")
 	k.Moments = []snapshot.Moment{{Hit: api.Hit{ID: "kept"}, Members: []snapshot.Member{{Process: api.Process{Build: string(build)}}}}}
-	block := must.Get(s.Append(k, []byte("memory")))[0]
-	must.Succeed(t, s.Finish(k))
+	w := must.Get(disks.Create(segment.Heaps))
+	block, receipt := must.Get(w.Append([]byte("memory")))[0], must.Get(w.Close())
+	must.Succeed(t, s.Finish(t.Context(), k, nil))
 	must.Succeed(t, s.Remove(s.Find("discarded"), "ada", ""))
 	must.Succeed(t, os.WriteFile(after, must.Get(os.ReadFile(disk)), 0o600))
 
-	s, binaries = open(mount(t, after))
-	if got := listed(s); len(got) != 1 || got[0] != "kept" || string(must.Get(s.Read(k.Name, block))) != "memory" {
+	s, binaries, disks = openIn(mount(t, after))
+	if got := listed(s); len(got) != 1 || got[0] != "kept" || string(must.Get(disks.Reading(receipt)(block))) != "memory" {
 		t.Errorf("the store has %v", got)
 	}
 	file, err := binaries.Get(build)

@@ -7,8 +7,10 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/store/storetest"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/snapshot"
 )
 
@@ -29,11 +31,15 @@ func TestARecordSaysWhatItsLaterStepsLack(t *testing.T) {
 	}
 }
 
+type noSegments struct{ snapshots.Segments }
+
+func (noSegments) Add(string, ...segment.Receipt) {}
+
 func TestASnapshotThatOthersCrowdOutLeavesItsBreakpoint(t *testing.T) {
-	s := snapshots.Open(t.TempDir(), snapshots.Limits{Bytes: 400}, nil, nil, nil)
+	s := must.Get(snapshots.Open(snapshots.Config{Limits: snapshots.Limits{Bytes: 400}, DB: storetest.Open(t), Segments: noSegments{}, Dir: t.TempDir()}))
 	var err error
 	for user := 0; err == nil; user++ {
-		_, err = s.Append(must.Get(s.Begin(fmt.Sprint(user))), make([]byte, 100))
+		err = s.Hold(s.Begin(fmt.Sprint(user)), "host", snapshot.Stored{Bytes: 100})
 	}
 	if !isFault(err) {
 		t.Errorf("%q uses it up", err)
