@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/segment"
 )
 
 // returnWithOldDisk starts a lone founder with a ticket, on a disk that its hosts show to be old.
@@ -92,21 +93,22 @@ func TestABackupNamesAFileThatItCannotMendAndSavesTheRest(t *testing.T) {
 	c := threeOn(t, 1)
 	c.takeSnapshot("damaged")
 	survivor := c.leader()
-	var copies []string
-	rig.Until(t, "the leader has its copy", func() bool {
-		copies = rig.Must(filepath.Glob(filepath.Join(home.Home(survivor.Home).Snapshots(), "*.snapshot")))
-		return len(copies) > 0
-	})
+	copies := c.Hosts[0].Segments(segment.Heaps)
 	for _, d := range c.Coordinators {
 		d.Crash()
 	}
 	rig.Check(t, survivor.RestartInPlaceOfTicket("--alone"))
 	c.awaitProcesses(1)
 	c.Admin.Do("invite", "--user", "saved")
+	rig.Until(t, "the survivor has the second copy", func() bool {
+		return rig.Ask[api.Status](c.Admin, "status").Storage == "" && len(survivor.Segments(segment.Heaps)) > 0
+	})
 	sound := rig.Must(os.ReadFile(copies[0]))
-	file := rig.Must(os.OpenFile(copies[0], os.O_WRONLY, 0))
-	defer file.Close()
-	rig.Must(file.WriteAt([]byte{^sound[len(sound)/3]}, int64(len(sound)/3)))
+	for _, path := range c.Segments(segment.Heaps) {
+		file := rig.Must(os.OpenFile(path, os.O_WRONLY, 0))
+		rig.Must(file.WriteAt([]byte{^sound[len(sound)/3]}, int64(len(sound)/3)))
+		rig.Check(t, file.Close())
+	}
 
 	backup := filepath.Join(c.Dir, "backup")
 	if said := c.Admin.Do("backup", backup); !strings.Contains(said, filepath.Base(copies[0])+" is damaged") {

@@ -18,7 +18,7 @@ import (
 func (c counters) loseDisk() {
 	h := home.Home(c.Coordinator.Home)
 	c.Coordinator.Crash()
-	for _, path := range []string{h.CoordinatorDB(), h.Snapshots(), h.Builds(), h.Sources()} {
+	for _, path := range []string{h.CoordinatorDB(), h.Snapshots(), h.Segments(), h.Builds(), h.Sources()} {
 		rig.Check(c.T, os.RemoveAll(path))
 	}
 	rig.Check(c.T, c.Coordinator.Restart())

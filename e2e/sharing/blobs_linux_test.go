@@ -1,18 +1,21 @@
 package sharing
 
 import (
+	"archive/zip"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/segment"
 )
 
 // loseLeader empties the leader's disk, and returns once it has caught up again.
@@ -44,6 +47,39 @@ func snapshotsOn(d *fleettest.Daemon) []string {
 	return rig.Must(filepath.Glob(filepath.Join(home.Home(d.Home).Snapshots(), "*")))
 }
 
+// keepAsFile turns a lone coordinator's snapshot into a file in its folder, as earlier releases kept each one.
+func (c counters) keepAsFile(hit string) (path string) {
+	saved := filepath.Join(c.Dir, hit+".lull")
+	c.Admin.Do("save", "--hit", hit, saved)
+	c.Admin.Do("discard", "--hit", hit)
+	archive := rig.Must(zip.OpenReader(saved))
+	defer archive.Close()
+	path = filepath.Join(home.Home(c.Coordinator.Home).Snapshots(), hit+".snapshot")
+	rig.Check(c.T, statefile.Write(path, rig.Must(fs.ReadFile(archive, "snapshot"))))
+	return path
+}
+
+// blockSecondCopies puts a file in the way of every folder of segments but the first host's. The followers' come first.
+func (c counters) blockSecondCopies() (blocked []string) {
+	for _, d := range append(c.followers(), c.leader()) {
+		blocked = append(blocked, home.Home(d.Home).Segments())
+	}
+	for _, host := range c.Hosts[1:] {
+		blocked = append(blocked, home.Home(host.Home).AgentSegments())
+	}
+	for _, file := range blocked {
+		rig.Check(c.T, os.WriteFile(file, nil, 0o600))
+	}
+	return blocked
+}
+
+// loseSegments restarts a host with none of its segments and services.
+func (c counters) loseSegments(host *fleettest.Host) {
+	rig.Check(c.T, host.LoseMemory())
+	rig.Check(c.T, os.RemoveAll(home.Home(host.Home).AgentSegments()))
+	rig.Check(c.T, host.Restart())
+}
+
 func (c counters) snapshots() []api.Snapshot {
 	return wholeList[api.SnapshotList](c, "snapshots").Snapshots
 }
@@ -72,23 +108,20 @@ func TestASnapshotOutlivesEveryCoordinatorsDisk(t *testing.T) {
 	c.awaitPrint(id, "word")
 }
 
-func TestASnapshotIsStoringUntilASecondCoordinatorHasIt(t *testing.T) {
+func TestASnapshotIsStoringUntilASecondMachineHasIt(t *testing.T) {
 	c := startThree(t)
-	var blocked []string
-	for _, follower := range c.followers() { // a file is in the way of their folders
-		blocked = append(blocked, home.Home(follower.Home).Snapshots())
-		rig.Check(t, os.WriteFile(blocked[len(blocked)-1], nil, 0o600))
-	}
+	blocked := c.blockSecondCopies()
 	c.Admin.Do("break", "counter", "main.serve", "--snapshot")
 	<-c.send(0, "word", "")
 	id := awaitHits(c.Admin, 1)[0].ID
-	c.awaitStatus("the cause is named", func(s api.Status) bool { return strings.Contains(s.Disk, "only copy") })
+	c.awaitStatus("the cause is named", func(s api.Status) bool { return strings.Contains(s.Storage, "only copy") })
 	if hit := awaitHits(c.Admin, 1)[0]; !hit.Storing || c.Admin.Print("word", "--hit", id) != `"word"` {
 		t.Errorf("with one copy, the hit is %+v", hit)
 	}
 	rig.Check(t, os.Remove(blocked[0]))
 	rig.Until(t, "it is stored", func() bool { return !awaitHits(c.Admin, 1)[0].Storing })
 	rig.Check(t, c.leader().LoseDisk())
+	c.loseSegments(c.Hosts[0])
 	rig.Check(t, os.Remove(blocked[1]))
 	c.snapshots()
 	c.awaitPrint(id, "word")
@@ -98,11 +131,7 @@ func TestASnapshotThatWasReadWhileStoringOutlivesItsLeader(t *testing.T) {
 	t.Parallel()
 	c := threeOn(t, 1)
 	leader := c.leader()
-	var blocked []string
-	for _, follower := range c.followers() { // a file is in the way of their folders
-		blocked = append(blocked, home.Home(follower.Home).Snapshots())
-		rig.Check(t, os.WriteFile(blocked[len(blocked)-1], nil, 0o600))
-	}
+	blocked := c.blockSecondCopies()
 	c.Admin.Do("break", "counter", "main.serve", "--snapshot")
 	<-c.send(0, "word", "")
 	hit := awaitHits(c.Admin, 1)[0]
@@ -112,7 +141,7 @@ func TestASnapshotThatWasReadWhileStoringOutlivesItsLeader(t *testing.T) {
 	}
 	rig.Check(t, leader.LoseDisk())
 	for _, file := range blocked {
-		rig.Check(t, os.Remove(file))
+		rig.Check(t, os.RemoveAll(file))
 	}
 	rig.Until(t, "it is stored, or says why it is lost and leaves its breakpoint", func() bool {
 		list, err := fleettest.Ask[api.HitList](t.Context(), c.Admin.Client, "hits") // it fails until another leads
@@ -130,9 +159,8 @@ func TestASnapshotThatWasReadWhileStoringOutlivesItsLeader(t *testing.T) {
 
 func TestADiscardedSnapshotDoesNotComeBack(t *testing.T) {
 	c := startThree(t)
-	discarded, kept := c.takeSnapshot("discarded"), c.takeSnapshot("kept")
-	old := c.followers()[0]
-	rig.Until(t, "the follower has both", func() bool { return len(snapshotsOn(old)) == 2 })
+	kept, discarded := c.takeSnapshot("kept"), c.takeSnapshot("discarded") // in this order, since a later one may need the earlier one's heap
+	old, copies := c.followers()[0], len(c.Segments(segment.Heaps))
 	putBack := rig.Must(old.CopyDisk())
 	c.Admin.Do("discard", "--hit", discarded)
 	rig.Check(t, putBack())
@@ -142,9 +170,7 @@ func TestADiscardedSnapshotDoesNotComeBack(t *testing.T) {
 	if got := c.snapshots(); len(got) != 1 || got[0].Hit.ID != kept {
 		t.Errorf("the snapshots are %+v", got)
 	}
-	rig.Until(t, "no disk has it", func() bool {
-		return !slices.ContainsFunc(c.Coordinators, func(d *fleettest.Daemon) bool { return len(snapshotsOn(d)) != 1 })
-	})
+	rig.Until(t, "no disk has it", func() bool { return len(c.Segments(segment.Heaps)) == copies/2 })
 }
 
 // The snapshot is older than the other coordinators, which are ready only once they have it.
@@ -152,12 +178,18 @@ func TestAddedCoordinatorsGetTheFoundersSnapshots(t *testing.T) {
 	t.Parallel()
 	c := countersOn(t, 1)
 	id := c.takeSnapshot("alone")
+	c.keepAsFile(id)
+	c.Coordinator.Crash()
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitProcesses(1)
+	inSegments := c.takeSnapshot("segments")
 	c.stripHosts()
 	rig.Check(t, c.AddCoordinators(t.Context(), 2))
 	c.Admin.Client = c.Client
 	rig.Check(t, c.Coordinator.LoseDisk())
 	c.snapshots()
 	c.awaitPrint(id, "alone")
+	c.awaitPrint(inSegments, "segments")
 }
 
 func TestCapturesOfAHostThatLeftOutliveTheLeadersDisk(t *testing.T) {
@@ -189,11 +221,14 @@ func TestALoneCoordinatorSaysThatALostSnapshotIsGone(t *testing.T) {
 	id := c.takeSnapshot("word")
 	rig.Check(t, c.Coordinator.Signal(syscall.SIGKILL))
 	c.Coordinator.Wait()
-	rig.Check(t, os.RemoveAll(home.Home(c.Coordinator.Home).Snapshots()))
+	rig.Check(t, os.RemoveAll(home.Home(c.Coordinator.Home).Segments()))
+	c.loseSegments(c.Hosts[0])
 	rig.Check(t, c.Coordinator.Restart())
-	c.awaitProcesses(1)
-	c.snapshots()
-	c.Admin.Refused("lost with the only disk", "print", "word", "--hit", id)
+	rig.Until(t, "its hit says so", func() bool {
+		list, _ := fleettest.Ask[api.HitList](t.Context(), c.Admin.Client, "hits") // it fails until the coordinator answers
+		return len(list.Hits) == 1 && !list.Hits[0].Kept && strings.Contains(list.Hits[0].Note, "every copy of it is lost")
+	})
+	c.Admin.Refused("every copy of it is lost", "print", "word", "--hit", id)
 }
 
 func TestACaptureIsStoringUntilASecondCoordinatorHasItsBinary(t *testing.T) {

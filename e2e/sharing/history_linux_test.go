@@ -87,7 +87,7 @@ func TestARestoreKeepsTheRevocationsOfItsHome(t *testing.T) {
 func TestABackupAndItsRestoreFollowLinkedFolders(t *testing.T) {
 	t.Parallel()
 	c := countersOn(t, 1)
-	link, disk := home.Home(c.Coordinator.Home).Snapshots(), filepath.Join(c.Dir, "larger-disk")
+	link, disk := home.Home(c.Coordinator.Home).Segments(), filepath.Join(c.Dir, "larger-disk")
 	c.Coordinator.Crash()
 	rig.Check(t, os.RemoveAll(link))
 	rig.Check(t, os.Mkdir(disk, 0o700))
@@ -96,11 +96,13 @@ func TestABackupAndItsRestoreFollowLinkedFolders(t *testing.T) {
 	c.awaitProcesses(1)
 	snapshot, file := c.takeSnapshot("saved"), c.saveBackup()
 	c.Coordinator.Crash()
+	segments := len(rig.Must(os.ReadDir(disk)))
+	rig.Check(t, os.RemoveAll(home.Home(c.Hosts[0].Home).AgentSegments()))
 	rig.Check(t, os.RemoveAll(disk))
 	rig.Check(t, os.Mkdir(disk, 0o700))
 	rig.Check(t, c.Coordinator.RestartWith("--restore", file))
 	c.awaitProcesses(1)
-	if got := c.snapshots(); len(got) != 1 || len(rig.Must(os.ReadDir(disk))) != 1 {
+	if got := c.snapshots(); len(got) != 1 || len(rig.Must(os.ReadDir(disk))) != segments {
 		t.Errorf("the snapshots are %+v, and the linked folder has %v", got, rig.Must(os.ReadDir(disk)))
 	}
 	c.awaitPrint(snapshot, "saved")

@@ -47,8 +47,8 @@ func TestWhatOnlyHostsBackupsHaveIsImported(t *testing.T) {
 	c := startCounters(t)
 	holder, aware, h := c.Hosts[0], c.Hosts[1], home.Home(c.Coordinator.Home)
 	kept := c.takeSnapshot("kept")
-	keptFile := snapshotsOn(c.Coordinator)[0]
-	c.takeSnapshot("discarded")
+	keptFile := c.keepAsFile(kept)
+	c.keepAsFile(c.takeSnapshot("discarded"))
 	c.Coordinator.Crash()
 	for _, host := range c.Hosts {
 		rig.Check(t, host.LoseMemory())

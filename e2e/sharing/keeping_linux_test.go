@@ -12,17 +12,14 @@ import (
 
 func TestNoSnapshotWithOneCopyIsConfirmed(t *testing.T) {
 	c := startThree(t)
-	followers := c.followers()
-	for _, follower := range followers { // a file is in the way of their folders
-		rig.Check(t, os.WriteFile(home.Home(follower.Home).Snapshots(), nil, 0o600))
-	}
+	c.blockSecondCopies()
 	c.Admin.Do("break", "counter", "main.serve", "--snapshot", "--pause")
 	<-c.send(0, "lost", "")
 	awaitHits(c.Admin, 1)
 	c.Admin.Do("break", "counter", "main.serve", "--times", "1")
 	answer := c.send(0, "stopped", "")
 	c.Admin.Wait()
-	c.Admin.Refused("no other coordinator takes it", "continue", "--keep")
+	c.Admin.Refused("no second machine takes it", "continue", "--keep")
 	if got := c.Admin.Print("word"); got != `"stopped"` {
 		t.Errorf("the stop has %s", got)
 	}
@@ -30,19 +27,25 @@ func TestNoSnapshotWithOneCopyIsConfirmed(t *testing.T) {
 	<-answer
 
 	c.awaitStatus("no job is left", func(s api.Status) bool { return len(s.Jobs) == 0 })
-	rig.Check(t, c.leader().LoseDisk())
-	c.leader()
+	c.loseSegments(c.Hosts[0])
 	rig.Until(t, "the lost snapshot leaves its breakpoint", func() bool { return awaitHits(c.Admin, 2)[0].LetGo })
 }
 
-func TestALeaderThatCannotTakeASnapshotHandsOver(t *testing.T) {
-	c := startThree(t)
+func TestALeaderThatCannotTakeASnapshotsBinaryHandsOver(t *testing.T) {
+	t.Parallel()
+	c := threeOn(t, 0)
 	first, cramped, behind := c.leader(), c.followers()[0], c.followers()[1]
-	rig.Check(t, os.WriteFile(home.Home(cramped.Home).Snapshots(), nil, 0o600))
-	id := c.takeSnapshot("word")
+	rig.Check(t, os.WriteFile(home.Home(cramped.Home).Builds(), nil, 0o600))
+	_, address := c.launch(rig.Must(c.AddHost(t.Context())), "counter", counterProgram())
+	c.awaitProcesses(1)
+	c.Admin.Do("break", "counter", "main.serve", "--snapshot")
+	<-sendTo(address+"/", "word", "")
+	id := awaitHits(c.Admin, 1)[0].ID
+	rig.Until(t, "it is stored", func() bool { return !awaitHits(c.Admin, 1)[0].Storing })
 	behind.Crash()
 	c.Admin.Do("break", "counter", "main.serve", "--capture") // which only the cramped follower's log has, so that one wins
 	rig.Check(t, first.LoseDisk())
+	c.stripHosts()
 	rig.Check(t, behind.Restart())
 	rig.Check(t, first.Restart())
 	c.leader()

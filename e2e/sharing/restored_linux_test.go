@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/segment"
 )
 
 func TestARestoreArmsNoRevokedUsersBreakpoint(t *testing.T) {
@@ -30,12 +31,7 @@ func TestABackupHasASoundCopyOfADamagedSnapshot(t *testing.T) {
 	t.Parallel()
 	c := threeOn(t, 1)
 	c.takeSnapshot("saved")
-	var copies []string
-	rig.Until(t, "the leader has its copy", func() bool {
-		copies = rig.Must(filepath.Glob(filepath.Join(home.Home(c.leader().Home).Snapshots(), "*")))
-		return len(copies) > 0
-	})
-	path := copies[0]
+	path := c.Hosts[0].Segments(segment.Heaps)[0]
 	sound, info := rig.Must(os.ReadFile(path)), rig.Must(os.Stat(path))
 	file := rig.Must(os.OpenFile(path, os.O_WRONLY, 0))
 	defer file.Close()
@@ -47,7 +43,7 @@ func TestABackupHasASoundCopyOfADamagedSnapshot(t *testing.T) {
 	}
 	rig.Check(t, c.Coordinator.RestartInPlaceOfTicket("--restore", backup))
 	c.awaitProcesses(1)
-	if restored, err := os.ReadFile(filepath.Join(home.Home(c.Coordinator.Home).Snapshots(), filepath.Base(path))); !slices.Equal(restored, sound) {
+	if restored, err := os.ReadFile(filepath.Join(home.Home(c.Coordinator.Home).Segments(), filepath.Base(path))); !slices.Equal(restored, sound) {
 		t.Errorf("the restored snapshot differs from the one that was stored (%v)", err)
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/segment"
 )
 
 func TestMain(m *testing.M) { rig.Main(m) }
@@ -132,10 +134,17 @@ func openIn(pid int, folder string) []string {
 	})
 }
 
-// drafts returns the coordinator's unfinished snapshots.
-func (a atlas) drafts() []string {
-	folder := filepath.Join(a.Coordinator.Home, "snapshots")
-	return append(openIn(a.Coordinator.Pid, folder), rig.Must(filepath.Glob(filepath.Join(folder, "*unfinished*")))...)
+// drafts returns the heaps that some host is still writing.
+func (a atlas) drafts() (open []string) {
+	for _, host := range a.Hosts {
+		if pid, err := host.AgentPID(a.T.Context()); err == nil {
+			open = append(open, slices.DeleteFunc(openIn(pid, home.Home(host.Home).AgentSegments()), func(fd string) bool {
+				file, _ := os.Readlink(fd)
+				return !slices.Contains(host.Segments(segment.Heaps), file)
+			})...)
+		}
+	}
+	return open
 }
 
 func has(t testing.TB, text string, parts ...string) {

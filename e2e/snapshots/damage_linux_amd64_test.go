@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/segment"
 )
 
 func TestALoneCoordinatorFindsDamageBeforeASave(t *testing.T) {
@@ -22,18 +23,24 @@ func TestALoneCoordinatorFindsDamageBeforeASave(t *testing.T) {
 	hit := awaitStored(u, awaitHits(u, rig.Ask[api.Breakpoint](u, "break", "successor", "os.Stat", "--snapshot").ID)[0])
 	u.Do("save", "--hit", hit.ID, filepath.Join(a.Dir, "sound.lull"))
 	saved := filepath.Join(a.Dir, "second.lull")
-	for _, folder := range []string{h.Snapshots(), h.Sources()} {
-		file := rig.Must(filepath.Glob(filepath.Join(folder, "*")))[0]
-		sound := rig.Must(os.ReadFile(file))
+	for refusal, files := range map[string][]string{
+		"cannot be read: it is damaged": a.Segments(segment.Heaps), // both copies, in the same place
+		"cannot read all of sources":    rig.Must(filepath.Glob(filepath.Join(h.Sources(), "*")))[:1],
+	} {
+		sound := rig.Must(os.ReadFile(files[0]))
 		damaged := slices.Clone(sound)
 		for i := range 200 { // more than a header in an archive, which has no checksum
 			damaged[len(damaged)/3+i]++
 		}
-		rig.Check(t, os.WriteFile(file, damaged, 0o600))
-		u.Refused("cannot read all of "+filepath.Base(folder), "save", "--hit", hit.ID, saved)
+		for _, file := range files {
+			rig.Check(t, os.WriteFile(file, damaged, 0o600))
+		}
+		u.Refused(refusal, "save", "--hit", hit.ID, saved)
 		_, err := os.Stat(saved)
 		equal(t, "whether no file is left", os.IsNotExist(err), true)
-		rig.Check(t, os.WriteFile(file, sound, 0o600))
+		for _, file := range files {
+			rig.Check(t, os.WriteFile(file, sound, 0o600))
+		}
 	}
 	u.Do("save", "--hit", hit.ID, saved)
 }

@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/segment"
 )
 
 // takeAttic returns a snapshot of that program, which has 32 MiB of garbage.
@@ -82,7 +83,7 @@ func TestASnapshotOutlivesDamageToTheOneBeforeAndItsRemoval(t *testing.T) {
 		return awaitStored(u, awaitHits(u, rig.Ask[api.Breakpoint](u, "break", "attic", "main.visit", "--snapshot").ID)[0])
 	}
 	want := read(first)
-	file := rig.Must(os.OpenFile(rig.Must(filepath.Glob(filepath.Join(u.Home, "snapshots", "*.snapshot")))[0], os.O_WRONLY, 0))
+	file := rig.Must(os.OpenFile(rig.Must(filepath.Glob(filepath.Join(u.Home, "..", "*", "agent-segments", fmt.Sprintf("%02x*", segment.Heaps))))[0], os.O_WRONLY, 0))
 	rig.Must(file.WriteAt(make([]byte, 3<<20), 3<<20))
 	rig.Check(t, file.Close())
 	second := take()

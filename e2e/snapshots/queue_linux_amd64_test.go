@@ -22,17 +22,38 @@ func startFarAtlas(t *testing.T, routerMegabytes int, delay time.Duration, agent
 	return a
 }
 
-// haltReader keeps copies on their hosts, since a reader packs them.
+// stallDisks keeps copies in their hosts' memory.
+func (a atlas) stallDisks() (resume func()) {
+	var resumes []func()
+	for _, host := range a.Hosts {
+		resume, err := host.StallSegments()
+		if err != nil {
+			a.T.Skip(err)
+		}
+		a.T.Cleanup(resume)
+		resumes = append(resumes, resume)
+	}
+	return func() {
+		for _, resume := range resumes {
+			resume()
+		}
+	}
+}
+
+// haltReader halts the reader, and stalls the disks for as long.
 func (a atlas) haltReader() (kill func()) {
-	pid := rig.Must(a.Status(a.T.Context())).Readers[0].PID
+	pid, resume := rig.Must(a.Status(a.T.Context())).Readers[0].PID, a.stallDisks()
 	rig.Halt(a.T, pid)
-	return func() { _ = syscall.Kill(pid, syscall.SIGKILL) } // unless the coordinator has ended it
+	return func() {
+		_ = syscall.Kill(pid, syscall.SIGKILL) // unless the coordinator has ended it
+		resume()
+	}
 }
 
 func TestASnapshotIsReadBeforeItIsStored(t *testing.T) {
 	t.Parallel()
 	a := startFarAtlas(t, 200, 80*time.Millisecond)
-	u := a.Admin
+	u, resume := a.Admin, a.stallDisks()
 	hit := a.take(u, 7, "router", route, "--snapshot")
 	equal(t, "whether it is kept and storing", hit.Kept && hit.Storing, true)
 	read := func() []string {
@@ -48,6 +69,7 @@ func TestASnapshotIsReadBeforeItIsStored(t *testing.T) {
 	equal(t, "whether it is still storing", awaitHits(u, hit.Breakpoint)[0].Storing, true)
 
 	a.Network.Heal()
+	resume()
 	hit = awaitStored(u, hit)
 	equal(t, "the stored hit", fmt.Sprint(hit.Kept, hit.Note), "true")
 	compare(t, "once it is stored", read(), early)

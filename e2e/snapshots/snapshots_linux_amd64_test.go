@@ -22,6 +22,7 @@ import (
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/segment"
 )
 
 // A question is asked of a hit, and its answer is text.
@@ -208,7 +209,7 @@ func TestAStopOutlastsItsHoldAndThenExpires(t *testing.T) {
 	has(t, a.Admin.Do("status"), "its stop was kept", hit.ID)
 	rig.Until(t, "it expires", func() bool {
 		time.Sleep(100 * time.Millisecond)
-		return len(rig.Must(os.ReadDir(filepath.Join(a.Coordinator.Home, "snapshots")))) == 0
+		return len(a.Segments(segment.Heaps)) == 0
 	})
 	a.Admin.Refused("has no snapshot", "goroutines", "--hit", hit.ID)
 }
@@ -282,7 +283,7 @@ func TestASnapshotThatCannotBeStoredSaysSo(t *testing.T) {
 	equal(t, "the city", u.Print("start.Name"), `"c2"`)
 	u.Finish()
 	has(t, answer(), "9c2")
-	equal(t, "the files left", len(rig.Must(os.ReadDir(filepath.Join(a.Coordinator.Home, "snapshots"))))+len(a.drafts()), 0)
+	rig.Until(t, "no host has a file left", func() bool { return len(a.Segments(segment.Heaps)) == 0 })
 }
 
 func TestAKilledSaveOrOpenLeavesNoMemory(t *testing.T) {

@@ -81,9 +81,11 @@ type Status struct {
 	Hosts        []Host        `json:"hosts"`
 	Processes    []Process     `json:"processes"`
 	Disk         string        `json:"disk,omitempty"` // what is wrong with the coordinator's disk
-	Gap          string        `json:"gap,omitempty"`  // what may be missing from the fleet's history, after a restore or a recovery
-	Readers      []Reader      `json:"readers"`
-	Jobs         []Job         `json:"jobs,omitempty"`
+	// Storage says which stored snapshots and hits lack a copy, if any do.
+	Storage string   `json:"storage,omitempty"`
+	Gap     string   `json:"gap,omitempty"` // what may be missing from the fleet's history, after a restore or a recovery
+	Readers []Reader `json:"readers"`
+	Jobs    []Job    `json:"jobs,omitempty"`
 	// Groups are those of the user's ticket, if it names any. Processes and Crashed have no others.
 	Groups Groups `json:"groups,omitempty"`
 	// Costs say whose work has lately taken the fleet's time, the largest first.

@@ -17,11 +17,16 @@ import (
 	"hash/crc32"
 )
 
-// An ID names a segment. It is random, and never zero.
+// An ID names a segment. Its first byte is its Kind, and the rest is random.
 type ID uint64
 
 // String returns the name of the segment's file.
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Kind returns the segment's.
+func (id ID) Kind() Kind { return Kind(id >> kindShift) }
+
+const kindShift = 56
 
 // A Kind says what a segment holds, and so who decides how long it stays.
 type Kind uint8
@@ -49,7 +54,6 @@ func (e Extent) End() int64 { return e.Offset + e.Size }
 // A Receipt says that the first Length bytes of a segment are on its writer's disk. It has the key, so it is only for the coordinators.
 type Receipt struct {
 	ID     ID    `json:"id"`
-	Kind   Kind  `json:"kind"`
 	Key    Key   `json:"key"`
 	Length int64 `json:"length"`
 }

@@ -31,7 +31,7 @@ type Writer struct {
 
 // Create begins a segment.
 func (s *Store) Create(kind Kind) (*Writer, error) {
-	w := &Writer{store: s, written: Receipt{ID: ID(max(1, mathrand.Uint64())), Kind: kind}}
+	w := &Writer{store: s, written: Receipt{ID: ID(kind)<<kindShift | mathrand.N(ID(1)<<kindShift)}}
 	_, _ = rand.Read(w.written.Key[:]) // it never fails
 	err := statefile.MakeFolder(s.dir)
 	if err == nil {

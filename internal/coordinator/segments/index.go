@@ -7,8 +7,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -63,6 +65,8 @@ type Index struct {
 	isCommitting bool
 	commitErr    error // of the last commit
 	commitAt     time.Time
+	trouble      string
+	troubleTill  time.Time
 }
 
 // A Keeper says which segments of its kind the committed state needs. It is asked anew for each sweep.
@@ -228,10 +232,22 @@ func (x *Index) Problem(id segment.ID, length int64) (err error) {
 	return err
 }
 
-// Health is placement.Table.Health.
-func (x *Index) Health() (h placement.Health) {
-	x.locked(func() { h = x.table.Health() })
-	return h
+// Trouble says what a person should know of the segments, if anything. It looks at all of them, so its answer lasts a while.
+func (x *Index) Trouble() string {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if began := time.Now(); began.After(x.troubleTill) {
+		var parts []string
+		single, unreadable := x.table.Health()
+		if single > 0 {
+			parts = append(parts, fmt.Sprintf("one machine has the only copy of %d segments, which are copied as soon as another has room", single))
+		}
+		if unreadable > 0 {
+			parts = append(parts, fmt.Sprintf("no machine that answers has a sound copy of %d segments, and their hits say so", unreadable))
+		}
+		x.trouble, x.troubleTill = strings.Join(parts, "; "), began.Add(100*time.Since(began))
+	}
+	return x.trouble
 }
 
 // Room is placement.Table.Room.
@@ -266,9 +282,9 @@ func (x *Index) Sweep(ctx context.Context) {
 		x.locked(func() {
 			keepers = maps.Clone(x.keepers)
 			maps.DeleteFunc(x.addedAt, func(_ segment.ID, at time.Time) bool { return time.Since(at) > newTime })
-			for id, record := range x.table.Records() {
+			for id := range x.table.Records() {
 				if x.addedAt[id].IsZero() {
-					byKind[record.Kind] = append(byKind[record.Kind], id)
+					byKind[id.Kind()] = append(byKind[id.Kind()], id)
 				}
 			}
 		})
@@ -305,13 +321,15 @@ func (x *Index) HandOver(ctx context.Context, host string) (err error) {
 	x.locked(func() { x.leaving[name] = true })
 	x.lookAtPlaces()
 	const period = 20 * time.Millisecond // since each look is at every segment
-	for ; ctx.Err() == nil; notify.Sleep(ctx, period) {
+	for hopefulAt := time.Now(); ctx.Err() == nil; notify.Sleep(ctx, period) {
 		var owed, stuck int
 		x.change(func(time.Time) { owed, stuck = x.table.Owed(name) })
 		if owed == 0 {
 			return nil
 		}
-		if owed == stuck {
+		if owed > stuck {
+			hopefulAt = time.Now()
+		} else if time.Since(hopefulAt) > placement.AbsentAfter {
 			return errors.New("no other machine takes some of its segments, for want of room or because they are damaged")
 		}
 	}

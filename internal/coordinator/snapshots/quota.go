@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/segment"
 )
@@ -63,6 +64,7 @@ func (s *Store) Confirm() {
 	defer s.confirming.Unlock()
 	for _, k := range s.Pending() {
 		if !s.IsSafe(k) {
+			s.removeIfLost(k)
 			continue
 		}
 		s.mu.Lock()
@@ -82,6 +84,23 @@ func (s *Store) Confirm() {
 		}
 		s.makeRoom(k)
 	}
+}
+
+// removeIfLost gives up a snapshot whose own process has lost its only copy. Its hit still has its stack, and its breakpoint can take another.
+func (s *Store) removeIfLost(k *Kept) {
+	now := s.Moment(k, 0)
+	if own := now.Member(now.Incarnation); k.fileSize == 0 && own.Gap != "" && own.Lacks != "" {
+		s.lost.Store(k.ID(), rpc.Errorf(rpc.Unavailable, "%s: %s", own.Process.Name, own.Lacks))
+		time.AfterFunc(time.Hour, func() { s.lost.Delete(k.ID()) })
+		_ = s.Remove(k, k.Owner, "snapshot not stored") // the next leader does it again
+	}
+}
+
+// WhyLost returns why a hit's snapshot was lately given up after it had been finished, or nil.
+func (s *Store) WhyLost(hit string) error {
+	found, _ := s.lost.Load(hit)
+	err, _ := found.(error)
+	return err
 }
 
 // hasSpareHeaps reports whether a snapshot has heaps that nobody has read, and can be read without them. It needs the store's lock.

@@ -79,7 +79,7 @@ var (
 
 // A state is what can change of a snapshot once it is finished.
 type state struct {
-	SourcesHash []byte `json:"sources,omitempty"`
+	SourcesHash []byte `json:"sources_hash,omitempty"`
 	// IsSafe says that all of it has been on two machines.
 	IsSafe bool `json:"is_safe,omitempty"`
 	IsRead bool `json:"is_read,omitempty"`
@@ -96,6 +96,7 @@ type Store struct {
 	taking          sync.Mutex // guards that, and is taken before mu
 	// confirming makes each call of Confirm wait for the removals of the one before. It is taken before mu.
 	confirming sync.Mutex
+	lost       sync.Map // of error, by hit
 
 	mu       sync.Mutex // may be taken in a transaction; only Segments' lock is taken under it
 	byName   map[string]*Kept

@@ -23,6 +23,7 @@ import (
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/restore"
+	"lull.example/lull/internal/coordinator/segments"
 	"lull.example/lull/internal/coordinator/stacks"
 	"lull.example/lull/internal/coordinator/windows"
 	"lull.example/lull/internal/horizon/pacer"
@@ -31,21 +32,22 @@ import (
 
 // A Service only reads the parts that it names.
 type Service struct {
-	Address string // the coordinator's
-	Term    *replica.Term
-	DB      *store.DB
-	Orders  *intents.Book
-	Hosts   *hosts.Table
-	Hits    *hits.Store
-	Blobs   *blobs.Store
-	Readers *readers.Pool
-	Clock   *clock.Clock
-	Floor   *floor.Floor
-	Stacks  *stacks.Service
-	Backlog *backlog.Backlog
-	Costs   *costs.Meter
-	Windows *windows.Service
-	Users   func() []string
+	Address  string // the coordinator's
+	Term     *replica.Term
+	DB       *store.DB
+	Orders   *intents.Book
+	Hosts    *hosts.Table
+	Hits     *hits.Store
+	Blobs    *blobs.Store
+	Readers  *readers.Pool
+	Clock    *clock.Clock
+	Floor    *floor.Floor
+	Stacks   *stacks.Service
+	Backlog  *backlog.Backlog
+	Segments *segments.Index
+	Costs    *costs.Meter
+	Windows  *windows.Service
+	Users    func() []string
 
 	warned  sync.Map // users who were told what will notice a pause
 	outside outsiders
@@ -82,6 +84,7 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 	if files, problem := c.Blobs.Storing(); problem != nil && status.Disk == "" {
 		status.Disk = fmt.Sprintf("has the only copy of %d files, since no other takes them: %v", files, problem)
 	}
+	status.Storage = c.Segments.Trouble()
 	status.Hit = c.Stacks.Fresh.Show(ctx, status.Hit)
 	if c.Clock.AreStopsOff(clock) {
 		status.Clock.StopsOff = c.Clock.StopsOff(clock)

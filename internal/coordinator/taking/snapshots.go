@@ -2,6 +2,7 @@
 package taking
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -89,8 +90,14 @@ func (c *Service) awaitOutcome(ctx context.Context, hit string) (hostapi.Taken, 
 		_, failure = job.Await(ctx)
 	}
 	c.Snapshots.TakeArrivals(c.Blobs.Arrivals()) // the last leader may have stored it
-	if kept := c.Snapshots.Find(hit); kept != nil {
-		taken := hostapi.Taken{Kept: true, Storing: c.Snapshots.IsStoring(kept), Note: kept.Moments[0].Hit.Note, LetGo: kept.Moments[0].Hit.LetGo}
+	kept := c.Snapshots.Find(hit)
+	isStoring := kept != nil && c.Snapshots.IsStoring(kept)
+	if kept != nil && !isStoring && !c.Snapshots.IsSafe(kept) {
+		c.Snapshots.Confirm() // which may give it up
+		kept = c.Snapshots.Find(hit)
+	}
+	if failure = cmp.Or(c.Snapshots.WhyLost(hit), failure); kept != nil {
+		taken := hostapi.Taken{Kept: true, Storing: isStoring, Note: kept.Moments[0].Hit.Note, LetGo: kept.Moments[0].Hit.LetGo}
 		if taken.Storing {
 			taken.Stack = c.stackOf(hit)
 		}

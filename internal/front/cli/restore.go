@@ -41,7 +41,7 @@ func backupCommand() *cobra.Command {
 	}, func(in *invocation, saved outcome) {
 		in.out.Linef("Saved %s. Keep it secret: it gives full access to the fleet.", saved.File)
 		for _, name := range saved.Damaged {
-			in.out.Linef("%s is damaged, and no coordinator has a sound copy, so the backup has it as it is.", name)
+			in.out.Linef("%s is damaged or out of reach, and no machine gave a sound copy, so the backup has only a part of it.", name)
 		}
 		for _, hit := range saved.Storing {
 			in.out.Linef("Snapshot %s was still being stored, so the backup may lack it. Back up again once it is stored.", hit)

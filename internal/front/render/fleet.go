@@ -196,6 +196,9 @@ func (p *Printer) disks(s api.Status) {
 	if s.Disk != "" {
 		p.Warnf("The coordinator's disk: %s", s.Disk)
 	}
+	if s.Storage != "" {
+		p.Warnf("Stored snapshots and hits: %s.", s.Storage)
+	}
 	for _, h := range s.Hosts {
 		if h.Disk != "" {
 			p.Warnf("Host %s's disk: %s", h.Name, h.Disk)

@@ -112,7 +112,8 @@ func (t *Table) shed(p *place) {
 // Fetched takes in the outcome of a Fetch.
 func (t *Table) Fetched(now time.Time, call Fetch, reply segment.Copied, err error) {
 	p, e := t.places[call.Place], t.entries[call.ID]
-	if e != nil {
+	isStale := e != nil && call.step < e.added
+	if e != nil && !isStale {
 		delete(e.copying, call.Place)
 		t.unplanned[call.ID] = true
 	}
@@ -121,7 +122,7 @@ func (t *Table) Fetched(now time.Time, call Fetch, reply segment.Copied, err err
 	}
 	p.incoming = max(0, p.incoming-call.size)
 	switch {
-	case p.Session != call.Session:
+	case p.Session != call.Session || isStale:
 		p.serial = "" // it may have made the copy all the same
 	case e == nil:
 		p.doomed[call.ID] = true

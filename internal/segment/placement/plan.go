@@ -170,7 +170,7 @@ func (t *Table) plan(now time.Time, id segment.ID, places []*place) (fetches []F
 	}
 	e.failures, e.tried = 0, nil
 	for name, c := range e.Copies {
-		if p := t.places[name]; !slices.Contains(best, p) && p.isPresent() && !p.IsLeaving && min(c.Size, e.Length) <= length {
+		if p := t.places[name]; !slices.Contains(best, p) && p.isPresent() && !p.IsLeaving && !e.copying[name] && min(c.Size, e.Length) <= length {
 			p.doomed[id] = true
 		}
 	}

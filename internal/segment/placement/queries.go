@@ -110,30 +110,24 @@ func (t *Table) awaitsReturn(e *entry) bool {
 	return false
 }
 
-// Health sums up the table.
-type Health struct {
-	Segments int
-	// Single counts the segments with only one sound copy that answers, and Unreadable those with none.
-	Single, Unreadable int
-}
-
-// Health looks at every segment.
-func (t *Table) Health() (h Health) {
+// Health counts the segments that have one sound copy and are not just getting their second, and those that have a Problem.
+func (t *Table) Health() (single, unreadable int) {
 	for id, e := range t.entries {
-		held := 0
-		for name := range e.Copies {
-			if t.holds(t.places[name], id, max(e.Safe, 1)) {
-				held++
+		sound := 0
+		for name, c := range e.Copies {
+			if !t.places[name].isAbsent && c.Sound >= max(e.Safe, 1) {
+				sound++
 			}
 		}
-		switch h.Segments++; held {
-		case 0:
-			h.Unreadable++
-		case 1:
-			h.Single++
+		switch {
+		case sound >= Copies:
+		case t.Problem(id, max(e.Safe, 1)) != nil:
+			unreadable++
+		case e.Safe > 0 || t.IsStalled(id):
+			single++
 		}
 	}
-	return h
+	return single, unreadable
 }
 
 // Room returns how many bytes of segments the places could hold with two copies of each, and how many they do hold, counted likewise.

@@ -41,9 +41,8 @@ const (
 
 // A Record is the index's entry for a segment. The log has it.
 type Record struct {
-	Kind   segment.Kind `json:"kind"`
-	Key    segment.Key  `json:"-"`
-	Length int64        `json:"length"`
+	Key    segment.Key `json:"-"`
+	Length int64       `json:"length"`
 	// Safe is how many of its first bytes have ever been on two places at once.
 	Safe   int64           `json:"safe,omitempty"`
 	Copies map[string]Copy `json:"copies"` // by place
@@ -61,6 +60,7 @@ type Copy struct {
 
 type entry struct {
 	Record
+	added uint64 // the step at which it was, since it may have been removed before
 	copying  map[string]bool // the places that have a Fetch in flight
 	tried    map[string]bool // those that could not reach its sources lately
 	failures int
@@ -121,9 +121,11 @@ func New(term string, records map[segment.ID]Record) *Table {
 		unplanned: map[segment.ID]bool{}, waiting: map[segment.ID]bool{}, changed: map[segment.ID]bool{},
 	}
 	for id, record := range records {
-		if record.Copies = maps.Clone(record.Copies); record.Copies == nil {
-			record.Copies = map[string]Copy{}
+		copies := map[string]Copy{}
+		for name, c := range record.Copies {
+			copies[name] = Copy{Held: c.Held, Sound: c.Sound}
 		}
+		record.Copies = copies
 		t.entries[id] = &entry{Record: record}
 	}
 	return t
@@ -184,7 +186,8 @@ func (t *Table) setCopy(id segment.ID, name string, c Copy) {
 func (t *Table) Add(name string, receipt segment.Receipt) {
 	e := t.entries[receipt.ID]
 	if e == nil {
-		e = &entry{Record: Record{Kind: receipt.Kind, Key: receipt.Key, Copies: map[string]Copy{}}}
+		t.step++
+		e = &entry{added: t.step, Record: Record{Key: receipt.Key, Copies: map[string]Copy{}}}
 		t.entries[receipt.ID] = e
 		for _, p := range t.places {
 			if _, isStray := p.strays[receipt.ID]; isStray || p.doomed[receipt.ID] {
