@@ -124,6 +124,7 @@ var otherGuards = map[string]string{
 	"founding.go api.WhoAmI":              "ownHome",
 	"founding.go api.Invite":              "ownHome",
 	`founding.go "/"`:                     "",
+	"member.go m.segments":                "m.guardSegments",
 	"member.go getKey":                    "m.Guard",
 	`member.go "POST /api/"`:              "",
 	`member.go "GET /metrics"`:            "",

@@ -138,7 +138,7 @@ func (c *coordinator) wire() {
 	}
 	c.costs = &costs.Meter{Orders: c.orders, Hosts: c.hosts, Clock: c.clock, Floor: c.floor, Windows: c.windows}
 	c.status = &status.Service{
-		Term: c.term, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Readers: c.readers, Clock: c.clock,
+		Segments: c.segments, Term: c.term, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Readers: c.readers, Clock: c.clock,
 		Floor: c.floor, Blobs: c.blobs, Users: c.pauses.Users, Costs: c.costs, Windows: c.windows, Stacks: c.stacks, Backlog: &c.backlog,
 	}
 	c.importer = &restore.AuditImporter{Audit: c.audit, Tickets: c.tickets, IsSafe: c.hasThree}

@@ -70,7 +70,7 @@ type world struct {
 	stored map[segment.ID]int64 // how much of that the log has called safe
 	// hadTwo is how many first bytes of each segment two machines have ever had at once.
 	hadTwo  map[segment.ID]int64
-	hurt map[segment.ID]time.Time // when each last lost a copy to a fault, or to a host that left
+	hurt    map[segment.ID]time.Time // when each last lost a copy to a fault, or to a host that left
 	failure error
 }
 

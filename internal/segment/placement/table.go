@@ -60,7 +60,7 @@ type Copy struct {
 
 type entry struct {
 	Record
-	added uint64 // the step at which it was, since it may have been removed before
+	added    uint64          // the step at which it was, since it may have been removed before
 	copying  map[string]bool // the places that have a Fetch in flight
 	tried    map[string]bool // those that could not reach its sources lately
 	failures int
