@@ -90,7 +90,7 @@ func TestAHostThatCannotCallStopsNobody(t *testing.T) {
 
 	b.Network.Heal()
 	captured := awaitHit(b.Admin, func(hit api.Hit) bool { return strings.Contains(hit.Note, "the coordinator did not answer") })
-	if captured.Kind != api.HitCapture || !strings.Contains(b.Admin.Do("stack", "--hit", captured.ID), "main.play") {
+	if captured.Kind == api.HitStop || !captured.Missed || !captured.LetGo || !strings.Contains(b.Admin.Do("stack", "--hit", captured.ID), "main.play") {
 		t.Errorf("the hit in the cut is %+v", captured)
 	}
 	rig.Until(t, "a hit stops the fleet again, with its thread there", func() bool {

@@ -1,13 +1,19 @@
 package agent
 
 import (
+	"context"
+	"crypto/rand"
 	"maps"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"lull.example/lull/internal/agent/lend"
+	"lull.example/lull/internal/agent/pass"
 	"lull.example/lull/internal/agent/pause"
+	"lull.example/lull/internal/agent/uplink"
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -42,6 +48,50 @@ func (v *visit) missedNote() string {
 		return "it did not stop the fleet, because " + v.missed
 	}
 	return "it had no pause, because " + v.missed
+}
+
+// forkMissed forks the process of a missed hit that is about to be captured, because the coordinator is away or has refused its stop.
+// The capture is listed as usual, since it lasts however long the coordinator takes. If one answers while the fork lives, the hit becomes a snapshot.
+// Callers are in it only if that is at once.
+func (v *visit) forkMissed() {
+	a, limit := v.hits, v.intent.ParkLimit()
+	isRefused := v.missed != "" && !v.hadGlance && (v.Outcome == trap.Held || v.missed == pause.ErrUnheard.Error())
+	isHit := v.state.Outcome() == pass.Yes || v.state.Qualifies() && v.intent.HitCondition == ""
+	if !isRefused || !isHit || !v.Member.Traps.IsParked(v.Hit) || a.copies.IsSwamped() || !v.mayDelay(v.intent.SnapshotWait(), limit) ||
+		!a.missed.keep(int(v.Breakpoint), time.Now()) {
+		return
+	}
+	name := lend.ForAnyLeader + rand.Text()
+	traced, err := v.copyStacks()
+	if err == nil {
+		_, err = a.copies.Glance(a.ctx, hostapi.DumpRequest{Start: v.At(), Name: name})
+	}
+	if err != nil { // it stays a capture
+		return
+	}
+	surveyed, _ := lend.SurveyHit(v.Member, traced) // a plain build has no callers
+	sighting, hit := hostapi.Sighting{Name: name, At: v.At(), Surveyed: surveyed}, v.record.Hit
+	hit.Kind, hit.Goroutine, hit.Missed, hit.LetGo, hit.Note = api.HitSnapshot, traced.Goroutine, true, true, v.missedNote()
+	a.binaries.KeepSoon(v.Member.Local)
+	sighted := make(chan struct{})
+	go func() {
+		ctx, cancel := context.WithTimeout(a.ctx, hostapi.DumpLife-time.Second)
+		defer cancel()
+		_, err := uplink.Insist(ctx, &a.uplink, hostapi.Sight, sighting)
+		verdict := hostapi.SightingVerdict{Name: name, Hit: &hit, IsInTime: v.Member.Traps.IsParked(v.Hit)}
+		if close(sighted); err == nil {
+			_, err = uplink.Insist(ctx, &a.uplink, hostapi.KeepSighting, verdict)
+		}
+		if err != nil {
+			_, _ = a.copies.DropDump(a.ctx, name)
+		}
+	}()
+	if v.missed != pause.ErrUnheard.Error() {
+		select {
+		case <-sighted:
+		case <-time.After(limit):
+		}
+	}
 }
 
 // missedSnapshots limits them for each breakpoint on this host. Its zero value is ready.

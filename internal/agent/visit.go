@@ -62,13 +62,14 @@ type visit struct {
 
 	glance      *glance // nil unless it may yet be a snapshot with no pause
 	whyNoGlance string
+	hadGlance   bool
 	missed      string // why it cannot stop the fleet, if it should
 	failsAlways bool   // its snapshot has failed, as the next pass's would
 }
 
 // begin sees a pass through. The plan is nil if the process has gone, and none was kept.
 func (v *visit) begin(plan *hostapi.Plan) {
-	v.record = v.hits.describe(v.Thread, v.intent, plan)
+	v.record, v.hadGlance = v.hits.describe(v.Thread, v.intent, plan), v.glance != nil
 	if v.Marks&trap.Faulted != 0 {
 		v.record = v.record.AsUndecided(v.Fault.Error())
 		v.record.FaultedOn = hitlog.ConditionKey(v.intent.Condition)
@@ -155,6 +156,7 @@ func (v *visit) run() {
 			if v.Outcome == trap.Held {
 				a.pauses.Withdraw(v.At())
 			}
+			v.forkMissed()
 			a.capture(v)
 		case pass.Ask:
 			v.ask()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -139,12 +140,17 @@ func (t *glances) drop(name string) {
 	}
 }
 
+// ForAnyLeader begins the name of a fork that was made while no leader answered, and that the next one will be told of.
+const ForAnyLeader = "any-"
+
 func (t *glances) dropAll() {
 	t.mu.Lock()
 	names := slices.Collect(maps.Keys(t.byName))
 	t.mu.Unlock()
 	for _, name := range names {
-		t.drop(name)
+		if !strings.HasPrefix(name, ForAnyLeader) {
+			t.drop(name)
+		}
 	}
 }
 
