@@ -1,9 +1,10 @@
 // Waiting measures what stopping breakpoints cost Fernhill while nothing hits them, and just after they are cleared.
 // It does the same for a capture that one request in fifty passes.
 //
-// Each round has six phases of one length, of which the first is the control. A last request shows that the stops were real.
+// Each round has seven phases of one length, of which the first is the control. A last request shows that the stops were real.
+// With --windows it opens that many windows instead, and counts the incidents against a control.
 //
-//	go run ./bench/waiting [--far] [--rounds 3] [--phase 6s] [--lull BINARY]
+//	go run ./bench/waiting [--far] [--rounds 3] [--phase 6s] [--windows 500] [--lull BINARY]
 package main
 
 import (
@@ -22,6 +23,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -36,6 +38,7 @@ func main() {
 	hosts := flag.Int("hosts", 0, "how many agents run services (default: 3, or 5 if far)")
 	rounds := flag.Int("rounds", 3, "how many times to go through the phases")
 	length := flag.Duration("phase", 6*time.Second, "the length of each phase; the horizon must lift within it")
+	windows := flag.Int("windows", 0, "open so many windows, in place of the phases; a near fleet's budget allows any number")
 	flag.Parse()
 	if flag.NArg() > 0 || *rounds < 1 || *length <= 0 {
 		log.Fatal("give at least one round, a phase with some length, and no arguments: see -h")
@@ -47,7 +50,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := stage.Run(ctx, o, func(s *stage.Stage) error {
 		r := run{stage: s, length: *length}
-		return errors.Join(r.measure(ctx, *rounds), r.tidy(context.WithoutCancel(ctx)))
+		return errors.Join(r.measure(ctx, *rounds, *windows), r.tidy(context.WithoutCancel(ctx)))
 	})
 	stop()
 	if err != nil {
@@ -67,7 +70,7 @@ type run struct {
 
 func nameOf(engineer int) string { return fmt.Sprint("engineer", engineer) }
 
-func (r *run) measure(ctx context.Context, rounds int) error {
+func (r *run) measure(ctx context.Context, rounds, windows int) error {
 	for i := range engineers {
 		invited, err := api.Invite.Call(ctx, r.stage.Admin, api.InviteRequest{User: api.User{Name: nameOf(i), Role: api.RoleDebug}})
 		if err != nil {
@@ -78,6 +81,9 @@ func (r *run) measure(ctx context.Context, rounds int) error {
 			return err
 		}
 		r.engineers = append(r.engineers, parsed.Client())
+	}
+	if windows > 0 {
+		return r.openWindows(ctx, windows, os.Stdout)
 	}
 	for range rounds {
 		for _, p := range phases {
@@ -102,8 +108,9 @@ type phase struct {
 
 var phases = []phase{
 	{"nothing is armed", func(*run, context.Context) error { return nil }},
-	{"100 --mine stops wait", (*run).breakForEach},
-	{"a plain stop waits", (*run).breakForAll},
+	{"100 --mine stops are in their window", (*run).breakForEach},
+	{"100 --mine stops wait", (*run).awaitNoWindow},
+	{"an --always-ready stop waits", (*run).breakForAll},
 	{"just after clear", (*run).clear},
 	{"a capture is passed", (*run).capture},
 	{"just after the capture", (*run).clear},
@@ -119,6 +126,14 @@ func (r *run) breakForEach(ctx context.Context) error {
 		r.breaks = append(r.breaks, time.Since(began).Seconds()*1000)
 	}
 	return nil
+}
+
+// awaitNoWindow also waits for the horizon to lift, unless the fleet is one that stays ready.
+func (r *run) awaitNoWindow(ctx context.Context) error {
+	_, err := r.stage.Until(ctx, func(s api.Status) bool {
+		return len(s.Readiness.Windows) == 0 && (!s.Readiness.OnlyInWindows || !s.Clock.Engaged && s.Clock.Rate >= 1)
+	})
+	return err
 }
 
 func (r *run) clearForEach(ctx context.Context) error {
@@ -146,7 +161,7 @@ func (r *run) breakForAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = api.Break.Call(ctx, r.stage.Admin, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Condition: "parcel.Lane < 0"})
+	_, err = api.Break.Call(ctx, r.stage.Admin, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Condition: "parcel.Lane < 0", AlwaysReady: true})
 	return err
 }
 
@@ -160,21 +175,32 @@ func (r *run) clear(ctx context.Context) error {
 	return err
 }
 
-// stopOnce times a tagged request, from its sending to its stop.
+// stopOnce times a tagged request as `lull send` would send it, from the asking for its window to its stop.
 func (r *run) stopOnce(ctx context.Context) error {
-	err := r.breakForEach(ctx)
-	if err != nil {
+	if err := cmp.Or(r.breakForEach(ctx), r.awaitNoWindow(ctx)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
+	window := client.Window{Client: r.engineers[0], Tell: func(news string) { log.Print(news) }}
+	began := time.Now()
+	if err := window.Enter(ctx); err != nil {
+		return err
+	}
+	defer window.Leave()
+	r.toStop = time.Since(began)
+	return r.stopAt(ctx, 0)
+}
+
+// stopAt sends an engineer's tagged request, and continues from its stop.
+func (r *run) stopAt(ctx context.Context, engineer int) error {
 	sent, answered := time.Now(), make(chan error, 1)
-	go func() { answered <- r.stage.SendFreight(ctx, nameOf(0), 1) }()
-	_, err = r.stage.Until(ctx, func(s api.Status) bool { return s.State == api.Paused && s.Hit != nil })
+	go func() { answered <- r.stage.SendFreight(ctx, nameOf(engineer), 1) }()
+	_, err := r.stage.Until(ctx, func(s api.Status) bool { return s.State == api.Paused && s.Hit != nil })
 	if err != nil {
 		return fmt.Errorf("the tagged request did not stop the fleet: %w", err)
 	}
-	r.toStop = time.Since(sent)
-	_, err = api.Continue.Call(ctx, r.engineers[0], api.ContinueRequest{})
+	r.toStop += time.Since(sent)
+	_, err = api.Continue.Call(ctx, r.engineers[engineer], api.ContinueRequest{})
 	return errors.Join(err, <-answered)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"text/tabwriter"
+	"time"
 
 	"lull.example/lull/internal/fleettest"
 )
@@ -40,7 +41,7 @@ func (r *run) enter(ctx context.Context, p phase) error {
 // report ends the fleet, and prints what the services' own record has for each phase.
 func (r *run) report(ctx context.Context, out io.Writer) error {
 	breaks := fleettest.SpreadOf(r.breaks)
-	fmt.Fprintf(out, "break --mine: median %.1f, worst %.0f ms; a tagged request to its stop: %d ms\n", breaks.Median, breaks.Max, r.toStop.Milliseconds())
+	fmt.Fprintf(out, "break --mine: median %.1f, worst %.0f ms; lull send to its stop: %d ms\n", breaks.Median, breaks.Max, r.toStop.Milliseconds())
 	if r.stage.IsRemote() {
 		return r.logPhases()
 	}
@@ -48,13 +49,23 @@ func (r *run) report(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "\tclock rate\trequests/s\tCPU ms/s\tworst skew\tincidents")
+	fmt.Fprintf(out, "worst skew: %.1f ms\n", whole.WorstSkew)
+	var names []string
 	for _, p := range phases {
-		var count, rate, requests, cpu, skew float64
+		names = append(names, p.name)
+	}
+	return r.table(ctx, out, names...)
+}
+
+// table has a row for all the spans of each phase.
+func (r *run) table(ctx context.Context, out io.Writer, phases ...string) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "\tseconds\tclock rate\trequests/s\tCPU ms/s\tworst skew\tincidents")
+	for _, name := range phases {
+		var seconds, count, rate, requests, cpu, skew float64
 		incidents := map[string]int{}
 		for _, s := range r.spans {
-			if s.phase != p.name {
+			if s.phase != name {
 				continue
 			}
 			v, err := r.stage.Fernhill.Check(ctx, fmt.Sprint("--since=", s.began), fmt.Sprint("--until=", s.ended))
@@ -62,17 +73,16 @@ func (r *run) report(ctx context.Context, out io.Writer) error {
 				return err
 			}
 			count, rate, requests, cpu, skew = count+1, rate+v.OverallRate, requests+v.RequestRate, cpu+s.cpu, max(skew, v.WorstSkew)
+			seconds += time.Duration(s.ended - s.began).Seconds()
 			for kind, number := range v.Incidents {
 				if number > 0 {
 					incidents[kind] += number
 				}
 			}
 		}
-		fmt.Fprintf(w, "%s\t%.3f\t%.0f\t%.0f\t%.1f\t%v\n", p.name, rate/count, requests/count, 1000*cpu/count/r.length.Seconds(), skew, incidents)
+		fmt.Fprintf(w, "%s\t%.0f\t%.3f\t%.0f\t%.0f\t%.1f\t%v\n", name, seconds, rate/count, requests/count, 1000*cpu/seconds, skew, incidents)
 	}
-	err = w.Flush()
-	fmt.Fprintf(out, "worst skew: %.1f ms\n", whole.WorstSkew)
-	return err
+	return w.Flush()
 }
 
 func (r *run) logPhases() (err error) {
