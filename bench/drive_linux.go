@@ -37,7 +37,7 @@ type stop struct {
 func (o options) drive(ctx context.Context, lull fleettest.Client) (s session, err error) {
 	defer func() { err = errors.Join(err, release(context.WithoutCancel(ctx), lull)) }()
 	s.Began = fleettest.Now()
-	if _, err := lull.Run(ctx, "break", "pricing", fleettest.FreightFunction, "--if", "parcel.Lane < 0"); err != nil {
+	if _, err := lull.Run(ctx, "break", "pricing", fleettest.FreightFunction, "--if", "parcel.Lane < 0", "--always-ready"); err != nil {
 		return s, err
 	}
 	s.Armed = fleettest.Now()

@@ -42,5 +42,8 @@ Work is admitted while there is a balance, and then charged the growth of the cl
 The stub already parks a thread that cannot hold the clock. The agent now gives it the forks of a snapshot, so a stop's thread waits up to 40 ms for its agent where it waited 4.
 Nothing uses up such a breakpoint, so a busy line would take snapshots without end: an earlier attempt had 1,455 in 36 s. Each host allows four, and then one every 10 s.
 
+A snapshot needs a leader to find its callers, so in an election the hit is first captured, as before, and its process is also forked. The next leader turns that fork into the hit's snapshot.
+Waiting for the leader with only the fork was simpler, but then an outage of over 20 s would leave nothing to read.
+
 **A wrong guess:** that `lull send` should give up whenever `status` says that stops are off. Just after a window, a far host's clock is being aligned for a moment, and the first test's request was sent with no window.
 It now waits up to 15 s for that, and 3 s for a silent host.

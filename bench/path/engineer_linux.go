@@ -93,7 +93,7 @@ func (e *engineer) work(repeats int, age time.Duration) {
 	}
 	e.rest(age)
 	began := time.Now()
-	call(e, api.Break, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Mine: true})
+	call(e, api.Break, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Mine: true, AlwaysReady: true})
 	e.times.add(firstBreakpoint, began)
 	e.rest(settleTime)
 	e.withStop(func(sent time.Time) { e.readStack(firstStack, sent) })
@@ -103,7 +103,7 @@ func (e *engineer) work(repeats int, age time.Duration) {
 		e.withStop(e.readByTwoCommands)
 	}
 	call(e, api.Clear, api.ClearRequest{All: true})
-	call(e, api.Break, api.BreakpointSpec{Group: "contracts", Location: "applyContract", Mine: true})
+	call(e, api.Break, api.BreakpointSpec{Group: "contracts", Location: "applyContract", Mine: true, AlwaysReady: true})
 	for range (repeats + 2) / 3 {
 		e.withStop(e.stepThroughServices)
 	}

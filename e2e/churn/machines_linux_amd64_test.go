@@ -199,7 +199,7 @@ func (s *site) until(what string, done func(api.Status) bool) api.Status {
 
 // engage sets a breakpoint that stops nothing, and gives the agents time to find their services' ports.
 func (s *site) engage() {
-	s.admin.Do("break", "ticker", "main.tick", "--if", "now < 0")
+	s.admin.Do("break", "ticker", "main.tick", "--if", "now < 0", "--always-ready")
 	s.until("engaged", func(status api.Status) bool { return status.Clock.Engaged })
 	time.Sleep(2 * time.Second)
 }

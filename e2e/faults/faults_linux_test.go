@@ -81,7 +81,7 @@ func (r run) until(what string, done func(api.Status) bool) api.Status {
 }
 
 // neverTrue arms a breakpoint that engages the horizon and stops nothing.
-var neverTrue = []string{"break", "pricing", fleettest.FreightFunction, "--if", "parcel.Lane < 0"}
+var neverTrue = []string{"break", "pricing", fleettest.FreightFunction, "--if", "parcel.Lane < 0", "--always-ready"}
 
 func (r run) hit() {
 	r.T.Helper()
