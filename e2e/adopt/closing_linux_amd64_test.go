@@ -82,19 +82,31 @@ func TestASenderThatEndsWithNoCloseClearsItsTimeout(t *testing.T) {
 	}
 }
 
-func TestAForkThatClosesASocketLeavesItsParentsTimeout(t *testing.T) {
-	const timeout = 3_600_000
+// timeoutAfter runs a script in a member whose descriptor 3 has data unsent. It returns the timeout of the descriptor that the script keeps.
+func timeoutAfter(t *testing.T, timeout int, script string) int {
 	r, sender := newSite(t), newSender(t, timeout, true)
-	cmd := r.host.Command(t.Context(), slices.Concat([]string{"run", "--group", "api"}, python(t, `import os, socket
-if not os.fork():
+	cmd := r.host.Command(t.Context(), slices.Concat([]string{"run", "--group", "api"}, python(t, "import os, socket\n"+script+`
+own = socket.socket(fileno=kept)
+print(own.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT), end='')`))...)
+	cmd.ExtraFiles = []*os.File{sender}
+	return rig.Must(strconv.Atoi(string(rig.Must(cmd.Output()))))
+}
+
+func TestAForkThatClosesASocketLeavesItsParentsTimeout(t *testing.T) {
+	const timeout, script = 3_600_000, `if not os.fork():
     os.close(3)
     os._exit(0)
 os.wait()
-own = socket.socket(fileno=3)
-print(own.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT), end='')`))...)
-	cmd.ExtraFiles = []*os.File{sender}
-	got := rig.Must(strconv.Atoi(string(rig.Must(cmd.Output()))))
-	knownbug.Expect(t, "closed-copy-clears-timeout", showsIf(got != timeout, "the parent's timeout is %d ms", got))
+kept = 3`
+	if got := timeoutAfter(t, timeout, script); got != timeout {
+		t.Errorf("the parent's timeout is %d ms", got)
+	}
+}
+
+func TestClosingADuplicateLeavesASocketsTimeout(t *testing.T) {
+	const timeout = 3_600_000
+	got := timeoutAfter(t, timeout, "kept = os.dup(3)\nos.close(3)")
+	knownbug.Expect(t, "closed-copy-clears-timeout", showsIf(got != timeout, "the other descriptor's timeout is %d ms", got))
 }
 
 // The sender has more left than a buffer can grow to, and gives up sooner than lull can end a pause.

@@ -4,7 +4,6 @@ package links
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -153,11 +152,19 @@ func checkUnsentErrors(f *repliesFleet) {
 			f.t.Errorf("%s: the errors are %q, want %q", path, got, want)
 		}
 	}
-	var missed error
-	if errorsOf("/web") == "" {
-		missed = errors.New("a reply of gRPC-Web with the status Internal was no hit")
+	for _, client := range f.clients {
+		const failed = "POST /web: Internal: no route"
+		for query, want := range map[string]string{"status=13": failed, "status=13&form=-text": failed, "status=0": "", "status=0&form=-text": ""} {
+			if got := strings.Join(f.errorsAtStops(client, "/web?"+query, func() {}), ", "); got != want {
+				f.t.Errorf("gRPC-Web with %s: the errors are %q, want %q", query, got, want)
+			}
+		}
 	}
-	knownbug.Expect(f.t, "error-misses-proxied-grpc-web", missed)
+	var fired error
+	if got := errorsOf("/Cache/Get"); got != "" {
+		fired = fmt.Errorf("a reply of 200 was the hit %q", got)
+	}
+	knownbug.Expect(f.t, "error-fires-for-buffered-connect-error", fired)
 }
 
 // A request that the program writes into a body gets no token.
@@ -206,18 +213,12 @@ func checkSharedUploads(f *repliesFleet) {
 		}
 	}
 	for _, version := range []string{"1", "2"} {
-		for way, opener := range map[string]string{"connect": "ann", "pipe": "ann", "pump": "", "channel": "", "sleeps": "", "yields": ""} {
+		for way, opener := range map[string]string{"connect": "ann", "pipe": "ann", "pump": "", "channel": "", "sleeps": "", "yields": "", "spins": ""} {
 			want("/note?way="+way+"&version="+version, "ann", opener)
 			want("/note?way="+way+"&version="+version, "bob", "")
 		}
 		want("/upload?version="+version, "cat", "cat")
 	}
-	var wrong error
-	callerAt("/note?way=spins&version=2", "ann")
-	if got, _ := callerAt("/note?way=spins&version=2", "bob"); got != "" {
-		wrong = fmt.Errorf("at the note of bob the proven caller is %s", got)
-	}
-	knownbug.Expect(f.t, "polled-body-names-opener", wrong)
 }
 
 // A reply waits for a capture to read its callers, however it is sent.

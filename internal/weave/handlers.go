@@ -15,10 +15,11 @@ var grpcHandlers = plan{
 	},
 }
 
-var runtimeHandlers = plan{added: []string{"runtime_handlers.go"}}
+var runtimeHandlers = plan{added: []string{"runtime_handlers.go", "runtime_grpcweb.go"}}
 
 var http1Handlers = plan{hooks: []hook{
-	{in: "response", at: lastField, code: "lull lullServer"},
+	{in: "response", at: lastField, code: "lull lullServer; lullWeb lullWebReply"},
+	{in: "response.write", at: beforeIf("bodyAllowed").ifAny(), code: "$recv.lullWeb.Write($recv.lull, $recv.cw.header, $1, $2)"},
 	{in: "conn.readRequest", at: after("response"), code: "$lhs.lull = lullThisServer()"},
 	{in: "response.WriteHeader", at: entry, code: reply("!$recv.conn.hijacked()")},
 	{in: "Error", at: entry, code: "lullComplain($2, $1)"},
@@ -32,7 +33,8 @@ func reply(canSend string) string {
 
 func http2Handlers(prefix string) []hook {
 	return []hook{
-		{in: prefix + "responseWriterState", at: lastField, code: "lull lullServer"},
+		{in: prefix + "responseWriterState", at: lastField, code: "lull lullServer; lullWeb lullWebReply"},
+		{in: prefix + "responseWriter.write", at: beforeIf(prefix + "bodyAllowedForStatus").ifAny(), code: "$recv.rws.lullWeb.Write($recv.rws.lull, $recv.rws.snapHeader, $1, $2)"},
 		{in: prefix + "serverConn.runHandler", at: entry, code: "$0.rws.lull = lullThisServer()"},
 		{in: prefix + "responseWriterState.writeHeader", at: entry, code: reply("true")},
 	}

@@ -63,6 +63,8 @@ var http1Plan = plan{
 		{in: "Request.write", at: before("newTransferWriter"), code: "lullCarried := lullCarriedTrip(); lullHeader := lullCarried.writeToken($0, $recv.Header)"},
 		{in: "Request.write", at: before("writeBody"), code: "lullCarried.uploading().BeginRead()"},
 		{in: "Request.write", at: after("writeBody"), code: "lullCarried.uploading().EndRead()"},
+		{in: "transferWriter.doBodyCopy", at: entry, code: "$0 = lullWatchedWriter($0)"},
+		{in: "body.Read", at: entry, code: proveUpload},
 		{in: "Request.write", at: insteadOf("r.Header.writeSubset"), code: "lullHeader.writeSubset"},
 		{in: "persistConn.closeLocked", at: entry, code: "$recv.lull.body.close()"},
 		{in: "bodyEOFSignal", at: lastField, code: "lull lullCall"},
@@ -84,7 +86,7 @@ func http2Hooks(prefix string) []hook {
 		{in: prefix + "serverConn.processHeaders", at: after("newStream"), code: "copy($lhs.lull[:], " + decoder + ".LullToken())"},
 		{in: prefix + "serverConn.processHeaders", at: after("newStream"), code: "for _, field := range $0.Fields { if lullIsRemoved(field.Name) { $lhs.lullRemoved = append($lhs.lullRemoved, [2]string{field.Name, field.Value}) } }"},
 		{in: prefix + "requestBody", at: behindType, code: "func (b *" + prefix + "requestBody) LullRemoved() [][2]string { return b.stream.lullRemoved }"},
-		{in: prefix + "requestBody.Read", at: entry, code: shelter}, // so that a proxy's upload knows these bytes for its own request's
+		{in: prefix + "requestBody.Read", at: entry, code: proveUpload},
 		{in: prefix + "serverConn.runHandler", at: entry, code: "$0.rws.stream.lull.hear()"},
 		{in: prefix + "responseWriterState.writeChunk", at: entry, code: "lullHold()"},
 
@@ -97,7 +99,7 @@ func http2Hooks(prefix string) []hook {
 		{in: prefix + "clientStream.encodeAndWriteHeaders", at: after("Lock"), code: "cc.lull.begin(&$recv.lull, $0.Header)"},
 		{in: prefix + "clientStream.encodeAndWriteHeaders", at: before("writeHeaders"), code: "cc.lull.end(cc.henc, cc.peerMaxHeaderListSize); hdrs = cc.hbuf.Bytes()"},
 		{in: prefix + "ClientConn.writeHeader", at: entry, code: "if $recv.lull.replaces($0, $1) { return }"},
-		{in: prefix + "transportResponseBody.Read", at: entry, code: "defer lullEnd($recv.cs.lull.resume())"},
+		{in: prefix + "transportResponseBody.Read", at: entry, code: proveUpload + "; defer lullEnd($recv.cs.lull.resume())"},
 		{in: prefix + "clientStream.cleanupWriteRequest", at: entry, code: "$recv.lull.close()"},
 	}...)
 }

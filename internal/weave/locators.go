@@ -89,7 +89,19 @@ func before(name string) locator {
 	return beside(name, func(stmt ast.Stmt) place { return place{pos: stmt.Pos(), format: "%s; "} })
 }
 
-// after is behind that statement. The first thing that it assigns is $lhs.
+// beforeIf is ahead of each if statement whose condition calls name.
+func beforeIf(name string) locator {
+	return locator{"an if statement that uses " + name, func(decl ast.Node) (places []place) {
+		statements(decl, func(stmt ast.Stmt) {
+			if s, ok := stmt.(*ast.IfStmt); ok && uses(&ast.ExprStmt{X: s.Cond}, name) {
+				places = append(places, place{pos: stmt.Pos(), format: "%s; "})
+			}
+		})
+		return places
+	}}
+}
+
+// after is behind the statement that before finds. The first thing that it assigns is $lhs.
 func after(name string) locator {
 	return beside(name, func(stmt ast.Stmt) place {
 		p := place{pos: stmt.End(), format: "; %s"}

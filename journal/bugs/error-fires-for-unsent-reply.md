@@ -15,4 +15,4 @@ Found by a model tester, who compared the hits of 80 requests with what their cl
 
 **Test.** `TestReplies/unsent` in `e2e/links`.
 
-**Left.** A connect-go handler's error is a hit even if middleware has given it a buffer, and then sends something else.
+**Left.** A connect-go handler's error [is a hit](error-fires-for-buffered-connect-error.md) even if middleware has given it a buffer, and then sends something else.

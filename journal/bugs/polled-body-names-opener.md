@@ -1,11 +1,12 @@
-# A body that spins on a shared buffer is credited to the request that opened it
+# A body that spun on a shared buffer was credited to the request that opened it
 
-Open for a body that neither sleeps nor yields. Ann's request makes a call whose body polls a buffer, and Bob's request adds to that. At Bob's bytes the stack has Ann's handler as proven.
+**How it showed.** Ann's request made a call whose body polled a buffer, and Bob's request added to that. At Bob's bytes the stack had Ann's handler as proven.
 
-**Cause.** A stream [loses its proof](shared-connect-stream-names-opener.md) when its body waits for some other goroutine. Polling was not such a wait.
+**Cause.** A stream [lost its proof](shared-connect-stream-names-opener.md) only when its body was seen to wait for some other goroutine. That was a list of ways to wait: channels and `sync.Cond`, and later `time.Sleep` and `runtime.Gosched`.
+A body that spins, or reads a file or a socket that others write, was on no such list.
 
-**Fix.** `time.Sleep` and `runtime.Gosched` now are. A body that limits its own rate by sleeping is then unproven too, unless the handler itself waits for the call.
+**Fix.** The rule is turned round. Bytes keep the proof only if a hook has seen their source: an `io.Pipe`, which names its writer, or the body of another HTTP message. The five hooks in the runtime's waits are deleted.
 
-**Left.** A body that only spins, or reads a file or a socket that others write, looks like one that makes its own bytes.
+**Cost.** A call whose body has no known length and any other source is "started by" its request, unless the handler itself waits for the reply's header. That includes a file that a helper goroutine uploads, and a pipe behind a buffer.
 
-**Test.** `TestReplies/streams` in `e2e/links`, in which the spinning body is an expected failure.
+**Test.** `TestReplies/streams` in `e2e/links`.

@@ -12,6 +12,6 @@ Found by a model tester of values, expressions and steps.
 Then the reader found every call of `AddCleanup`, `weak.Make` and `SetFinalizer` outside the standard library, and refused slices of the types that those were for. That needed more rules for
 [a function's value](set-misjudges-finalizers.md), for interfaces, for generic code and for Ed25519 keys, and it could never see a cast through `unsafe`. It is deleted, with the search of machine code that only it used: about 240 lines, and 120 of tests.
 
-**Cost.** `set b = []byte("x")` is refused in every program. Strings and errors [are still new data](set-string-kills-service.md).
+**Cost.** `set b = []byte("x")` is refused in every program. Errors [are still new data](set-string-kills-service.md).
 
 **Tests.** `TestASetDoesWhatGoWouldOrIsRefused` in internal/reader/inspect has slices with cleanups, finalizers and weak pointers, also through a cast, and an empty one.

@@ -17,4 +17,4 @@ A writer that runs no handler, or a wait on a channel or a `sync.Cond`, leaves t
 
 **Cost.** About 190 lines. A receive, a `select` and a `Cond.Wait` test one more word of their goroutine. A call with such a body no longer names its caller's caller, as for a gRPC stream.
 
-**Left.** A body that polls a shared buffer, and never waits in one of those ways, is [taken for its opener's](polled-body-names-opener.md).
+**Later.** A body that polled a shared buffer never waited in one of those ways, so [the hooks on waits were replaced](polled-body-names-opener.md).

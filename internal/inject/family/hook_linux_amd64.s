@@ -26,6 +26,7 @@
 #define SYS_kill           62
 #define SYS_fcntl          72
 #define SYS_getrusage      98
+#define SYS_getppid        110
 #define SYS_sched_setscheduler 144
 #define SYS_prctl          157
 #define SYS_rt_sigtimedwait 128
@@ -38,6 +39,7 @@
 #define SYS_epoll_wait     232
 #define SYS_ppoll          271
 #define SYS_epoll_pwait    281
+#define SYS_kcmp           312
 #define SYS_seccomp        317
 #define SYS_execveat       322
 #define SYS_io_pgetevents  333
@@ -58,6 +60,8 @@
 #define FIXED_SHARED_ZEROS  0x31 // MAP_FIXED|MAP_SHARED|MAP_ANONYMOUS
 
 #define SECCOMP_SET_MODE_FILTER 1
+
+#define KCMP_FILE 0
 
 #define IPPROTO_TCP      6
 #define TCP_USER_TIMEOUT 18
@@ -985,7 +989,8 @@ done:
 
 // closing comes before a close or an exit_group. The kernel goes on sending a closed socket's data, and gives up after
 // its TCP_USER_TIMEOUT in real time. No agent can reach that socket in a pause, so this clears the timeout of each
-// socket that is about to be closed with data unsent. It destroys RCX, R11 and the flags.
+// socket that is about to be closed with data unsent. It leaves one that the parent has under the same number, as a
+// fork's parent does, since that stays open. It destroys RCX, R11 and the flags.
 //	DI  the descriptor    BX  the call's number    R9  how many more free descriptors may come in a row
 //	0(SP) an option    4(SP) its length
 TEXT closing<>(SB), BARE, $0
@@ -1023,6 +1028,26 @@ look:
 	JNE   next
 	CMPL  (SP), $0
 	JEQ   next
+	IF_FORBIDDEN(SYS_getpid, clear)
+	IF_FORBIDDEN(SYS_getppid, clear)
+	IF_FORBIDDEN(SYS_kcmp, clear)
+	MOVL  DI, R10
+	MOVL  DI, R8
+	MOVL  $SYS_getpid, AX
+	SYSCALL
+	MOVL  AX, DI
+	MOVL  $SYS_getppid, AX
+	SYSCALL
+	MOVL  AX, SI
+	MOVL  $KCMP_FILE, DX
+	MOVL  $SYS_kcmp, AX
+	SYSCALL
+	MOVL  R8, DI
+	TESTQ AX, AX
+	JEQ   next
+
+clear:
+	MOVQ  SP, R10
 	MOVL  $0, (SP)
 	MOVL  $IPPROTO_TCP, SI
 	MOVL  $TCP_USER_TIMEOUT, DX

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"k8s.io/client-go/tools/cache"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/kube"
 	"lull.example/lull/internal/kube/webhook"
@@ -112,4 +114,19 @@ func TestANarrowerLoginVouchesForNoWiderTicket(t *testing.T) {
 	if given := map[string]string{key: value}; len(unvouched(given, []login{narrow})) == 0 || len(unvouched(given, []login{narrow, wide})) > 0 {
 		t.Error("the wider ticket should end if, and only if, its record is deleted")
 	}
+}
+
+func TestALoginDoesNotGetTheGroupOfAnothersWorkloadThatHasNoPod(t *testing.T) {
+	c := newExecCluster("shop")
+	vault := c.run(t, "bank", "vault")
+	if got := c.logIn(t, api.RoleDebug).Status; got.Groups != "" {
+		t.Fatalf("with no pod of her own, a user got %+v", got)
+	}
+	must.Succeed(t, c.cache.pods.Delete(vault))
+	c.run(t, "shop", "vault")
+	var showed error
+	if groups := c.logIn(t, api.RoleDebug).Status.Groups; groups != "" {
+		showed = fmt.Errorf("the user may read %s", groups)
+	}
+	knownbug.Expect(t, "idle-workloads-group-is-taken", showed)
 }

@@ -19,17 +19,17 @@ func TestAConditionFindsAHugeKeyInALargeMap(t *testing.T) {
 	knownbug.Expect(t, "computed-key-not-captured", showed)
 }
 
-func TestANewStringIsRefusedIfItsBytesAreTracked(t *testing.T) {
+func TestANewErrorIsRefusedIfItGetsAFinalizer(t *testing.T) {
 	t.Parallel()
 	x := startWritten(t, "sets", "default")
-	hit := x.stopAt(markIn("sets", "interned"), "interned")
-	if _, err := x.Set(x.frames(hit)[0].Place, "name", `"new"`); err != nil {
+	hit := x.stopAt(markIn("sets", "finalized"), "finalized")
+	if _, err := x.Set(x.frames(hit)[0].Place, "err", `errors.New("new")`); err != nil {
 		wantError(t, err, "heap")
 	}
 	x.release(hit)
 	var showed error
 	if _, lives := <-x.out; !lives {
-		showed = errors.New("the program died as it made a weak pointer to a new string's bytes")
+		showed = errors.New("the program died as it gave a new error a finalizer")
 	}
 	knownbug.Expect(t, "set-string-kills-service", showed)
 }

@@ -272,3 +272,18 @@ func lullAnswered(outer runtime.LullCall, pc *persistConn, req *transportRequest
 	}
 	runtime.LullEnd(outer)
 }
+
+// lullWatchedWriter returns the writer of a message's body, which notes each write if the message is an upload.
+func lullWatchedWriter(to io.Writer) io.Writer {
+	if runtime.LullIsUploading() {
+		return lullUploadWriter{to}
+	}
+	return to
+}
+
+type lullUploadWriter struct{ io.Writer }
+
+func (w lullUploadWriter) Write(data []byte) (int, error) {
+	runtime.LullSendUpload()
+	return w.Writer.Write(data)
+}

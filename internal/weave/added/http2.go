@@ -14,6 +14,8 @@ func lullReply() { runtime.LullReply() }
 type (
 	lullServer = runtime.LullServer
 	lullUpload = runtime.LullUpload
+
+	lullWebReply = runtime.LullWebReply
 )
 
 func lullThisServer() lullServer { return runtime.LullThisServer() }
@@ -45,8 +47,14 @@ type lullWatchedBody struct {
 func (b lullWatchedBody) Read(to []byte) (int, error) {
 	b.upload.BeginRead()
 	defer b.upload.EndRead()
-	return b.ReadCloser.Read(to)
+	n, err := b.ReadCloser.Read(to)
+	if n > 0 {
+		runtime.LullSendUpload()
+	}
+	return n, err
 }
+
+func lullProveUpload() { runtime.LullProveUpload() }
 
 // lullWriter is the call whose headers a connection is writing, if it sends a token.
 type lullWriter struct {

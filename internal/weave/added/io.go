@@ -10,4 +10,4 @@ type lullWriter = sync.LullPipeWriter
 
 func lullThisWriter() lullWriter { return sync.Lull.PipeWriter() }
 
-func lullTakeUpload() *sync.LullUpload { return sync.Lull.TakeUpload() }
+func lullUploadWrittenBy(writer *lullWriter) { sync.Lull.UploadWrittenBy(writer) }

@@ -203,24 +203,34 @@ func lullServingOf(gp *g) *LullInbound {
 func (LullMessages) FailHTTP(code int, message string) { LullFail(code, lullDecimal(code), message) }
 
 // FailRPC is LullFail for a gRPC status.
-func (LullMessages) FailRPC(code int, message string) {
+func (LullMessages) FailRPC(code int, message string) { LullFail(code, lullCodeName(code), message) }
+
+func lullCodeName(code int) string {
 	names := [...]string{
 		"OK", "Canceled", "Unknown", "InvalidArgument", "DeadlineExceeded", "NotFound", "AlreadyExists", "PermissionDenied", "ResourceExhausted",
 		"FailedPrecondition", "Aborted", "OutOfRange", "Unimplemented", "Internal", "Unavailable", "DataLoss", "Unauthenticated",
 	}
 	if code < len(names) {
-		LullFail(code, names[code], message)
-	} else {
-		LullFail(code, "Code("+lullDecimal(code)+")", message)
+		return names[code]
 	}
+	return "Code(" + lullDecimal(code) + ")"
 }
 
 // LullFailByTrailer is FailRPC for a status that this goroutine's handler has left in its reply.
 func LullFailByTrailer(code int, message string) {
-	gp := getg()
-	if told := lullPrivateOf(gp).complaint.Load(); told == nil || told.For != gp.lull.Serving.ID || !told.isNested {
+	if !lullIsFailedNested(getg().lull.Serving) {
 		LullMessages{}.FailRPC(code, message)
 	}
+}
+
+// lullIsFailedNested reports whether LullFailNested has been called for a request.
+func lullIsFailedNested(in *LullInbound) bool {
+	handler := (*g)(unsafe.Pointer(in.Handler))
+	if handler == nil {
+		return false
+	}
+	told := lullPrivateOf(handler).complaint.Load()
+	return told != nil && told.For == in.ID && told.isNested
 }
 
 // LullFailNested says that a gRPC server inside a request's handler has reported its own failure.

@@ -4,6 +4,7 @@ package runtime
 
 // Who writes an HTTP request's body, if its length is not known. Such a body may be a stream that outlasts the
 // request which opened it, and on which other requests send. The transport reads it on a goroutine of its own.
+// Bytes count as the opener's only if a hook has seen where they come from: an io.Pipe, or the body of another HTTP message.
 
 import (
 	"internal/runtime/atomic"
@@ -15,6 +16,8 @@ type LullUpload struct {
 	call LullCall
 	// isAnswered is 1 once the round trip has returned.
 	isAnswered uint32
+	// hasSource says that a hook has seen the source of the bytes that are being read.
+	hasSource bool
 }
 
 // LullNewUpload returns the upload of the open call that this goroutine has begun, or nil if that sends no stream.
@@ -32,7 +35,7 @@ func (u *LullUpload) Answered() {
 	}
 }
 
-// lullNoCall is what a goroutine carries while it reads an upload, so that a wait need test only one word of its g.
+// lullNoCall is what a goroutine carries while it reads an upload, so that a hook need test only one word of its g.
 var lullNoCall LullCall
 
 // BeginRead says that this goroutine reads the upload's body, until EndRead.
@@ -51,22 +54,31 @@ func (u *LullUpload) EndRead() {
 	}
 }
 
-// lullUploadRead returns the upload whose body gp is reading, or nil. A transport's goroutine is sheltered once. It is
-// sheltered again while it reads another HTTP message's body, as a proxy's does, and so passes on its own request's bytes.
+// lullUploadRead returns the upload whose body gp is reading, or nil.
 func lullUploadRead(gp *g) *LullUpload {
-	if gp.lullCarried != nil && gp.lull.Sheltered <= 1 {
+	if gp.lullCarried != nil {
 		return lullPrivateOf(gp).upload
 	}
 	return nil
 }
 
-// lullAwaitWriter comes before a goroutine that reads an upload waits on a channel or a sync.Cond, sleeps or yields.
-// A body that does so gets its bytes from a goroutine that no hook can name.
-//
-//go:noinline
-func lullAwaitWriter() {
+// LullProveUpload says that this goroutine reads the body of an HTTP message.
+func LullProveUpload() {
 	if u := lullUploadRead(getg()); u != nil {
-		u.doubt()
+		u.hasSource = true
+	}
+}
+
+// LullIsUploading reports whether this goroutine is between BeginRead and EndRead.
+func LullIsUploading() bool { return lullUploadRead(getg()) != nil }
+
+// LullSendUpload comes between the reading of some of an upload's bytes and their sending.
+func LullSendUpload() {
+	if u := lullUploadRead(getg()); u != nil {
+		if !u.hasSource {
+			u.doubt()
+		}
+		u.hasSource = false
 	}
 }
 
@@ -89,18 +101,13 @@ type LullPipeWriter struct{ gp *g }
 // PipeWriter returns this goroutine.
 func (LullMessages) PipeWriter() LullPipeWriter { return LullPipeWriter{getg()} }
 
-// TakeUpload returns the upload whose body this goroutine is reading, or nil. A pipe names its writer, so its wait casts no doubt. BeginRead gives the upload back.
-func (LullMessages) TakeUpload() *LullUpload {
+// UploadWrittenBy notes the writer of some bytes that this goroutine reads from a pipe. The writer is waiting for that.
+func (LullMessages) UploadWrittenBy(writer *LullPipeWriter) {
 	u := lullUploadRead(getg())
-	u.EndRead()
-	return u
-}
-
-// WrittenBy notes the writer of some bytes, which is waiting for them to be read.
-func (u *LullUpload) WrittenBy(writer *LullPipeWriter) {
 	if u == nil {
 		return
 	}
+	u.hasSource = true
 	o, gp := lullSendable(&u.call), writer.gp
 	switch in := gp.lull.Serving; {
 	case o == nil:

@@ -28,5 +28,4 @@ const (
 type (
 	LullInbound    = runtime.LullInbound
 	LullPipeWriter = runtime.LullPipeWriter
-	LullUpload     = runtime.LullUpload
 )

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -42,13 +43,30 @@ func handleUnsent() {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	})
 	http.HandleFunc("/mapped", func(w http.ResponseWriter, _ *http.Request) { refuse(unavailable{w}) })
-	http.HandleFunc("/web", func(w http.ResponseWriter, _ *http.Request) { // as a proxy of gRPC-Web passes a failure on
-		const trailers = "grpc-status: 13\r\n"
-		w.Header().Set("Content-Type", "application/grpc-web+proto")
-		must(w.Write(append([]byte{0x80, 0, 0, 0, byte(len(trailers))}, trailers...)))
+	http.HandleFunc("/web", web)
+	http.HandleFunc("/Cache/Get", func(w http.ResponseWriter, r *http.Request) { // middleware that answers from a stale copy
+		r.Header.Set("Content-Type", "application/json")
+		inner.ServeHTTP(httptest.NewRecorder(), r)
+		must(io.WriteString(w, `"stale"`))
 	})
 	handleFast()
 	handleFeeds()
+}
+
+// web passes a reply on as a proxy of gRPC-Web does, in small writes. Its message looks like a frame of trailers.
+func web(w http.ResponseWriter, r *http.Request) {
+	frame := func(flags byte, content string) string {
+		return string([]byte{flags, 0, 0, 0, byte(len(content))}) + content
+	}
+	frames := []string{frame(0, frame(0x80, "grpc-status: 5\r\n")), frame(0x80, "Grpc-Message: no%20route\r\ngrpc-status:"+r.FormValue("status")+"\r\n")}
+	w.Header().Set("Content-Type", "application/grpc-web"+r.FormValue("form")+"+proto")
+	for _, text := range frames {
+		if r.FormValue("form") == "-text" {
+			text = base64.StdEncoding.EncodeToString([]byte(text))
+		}
+		must(io.WriteString(w, text[:3]))
+		must(w.Write([]byte(text[3:])))
+	}
 }
 
 // unavailable answers 503 in place of any status.
