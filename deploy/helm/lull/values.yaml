@@ -13,8 +13,12 @@ storage:
   # Use the nodes' own disks in any case. It is off because a coordinator's state then goes with its node. Turn it on if the cluster
   # has no default class and you render the chart with `helm template`, which cannot see that. See journal/switches.md.
   nodeDisk: false
-  # Snapshots take up to half, which holds about nine minutes of 250 users' work. A small team needs 20Gi.
+  # A coordinator's volume has binaries and hits' stacks. It takes snapshots only while the nodes cannot. A small team needs 20Gi.
   size: 64Gi
+  # The most of each node's disk that snapshots and logpoints' hits take, with the second copies of other nodes'.
+  eachNode: 20GB
+  # lull leaves this much of a node's disk free. Keep it above kubelet's eviction thresholds, which are 10% and 15% by default.
+  nodeReserve: 20%
 
 # Readers besides each coordinator's own.
 readers: 1

@@ -3,10 +3,16 @@ package snapshots
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/snapshot"
 )
 
 func TestALoweredQuotaHoldsFromTheStart(t *testing.T) {
@@ -46,4 +52,34 @@ func TestTheDefaultQuotaFollowsTheDisksAndNeverFalls(t *testing.T) {
 	if s.Expire(time.Now().Add(time.Hour)); fmt.Sprint(listed(s)) != "[a b c]" {
 		t.Errorf("with fewer hosts, the store has %s", listed(s))
 	}
+}
+
+// A day of 250 engineers' snapshots, each of ten processes whose heaps are in eight segments. One in ten has been read.
+func BenchmarkOpenADay(b *testing.B) {
+	const count = 172_800
+	s := open(b, Limits{})
+	must.Succeed(b, store.InBatches(s.config.DB, slices.Values(rand.Perm(count)), func(int) int { return 2000 }, func(tx *store.Tx, numbers []int) {
+		for _, n := range numbers {
+			m := snapshot.Manifest{Owner: fmt.Sprint("user", n%250), Finished: time.Now(), Moments: []snapshot.Moment{{Hit: api.Hit{ID: fmt.Sprint(n)}, Running: true}}}
+			for i := range 10 {
+				heap := written(1, written(1), written(1), written(1), written(1))
+				process := api.Process{Name: fmt.Sprint("service-", i), Group: "service", Host: "node", Build: fmt.Sprintf("%064d", i), Incarnation: rand.Uint64()}
+				m.Moments[0].Members = append(m.Moments[0].Members, snapshot.Member{Process: process, Whole: heap.Part(), Own: written(1).Part()})
+			}
+			now := state{IsSafe: true, IsRead: n%10 == 0}
+			if !now.IsRead {
+				now.NoHeaps = heapsExpired
+			}
+			manifests.Put(tx, fmt.Sprint(n), m.Ending())
+			states.Put(tx, fmt.Sprint(n), now)
+		}
+	}))
+	for b.Loop() {
+		s = s.restart(Limits{})
+	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc>>20), "MiB")
+	b.ReportMetric(float64(len(s.byName)), "snapshots")
 }

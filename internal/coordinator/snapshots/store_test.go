@@ -52,7 +52,7 @@ func (*index) AwaitListed(context.Context, ...segment.ID) error { return nil }
 func (x *index) IsSafe(segment.ID, int64) bool                  { return !x.unsafe }
 func (x *index) Problem(id segment.ID, _ int64) error           { return x.problems[id] }
 
-func open(t *testing.T, limits Limits) *Store {
+func open(t testing.TB, limits Limits) *Store {
 	return must.Get(Open(Config{
 		Limits: limits, DB: storetest.Open(t), Segments: &index{lengths: map[segment.ID]int64{}}, Dir: t.TempDir(), Audit: func(_, _, _ string) {},
 		SyncBuild: func(target.BuildID) error { return nil }, HasStored: func(string, []string) bool { return true }, Removing: func(string) error { return nil },

@@ -128,10 +128,13 @@ func (t *Table) sources(e *entry) (names []string, length int64) {
 		}
 	}
 	trusted := func(name string) int64 {
-		if !t.places[name].isPresent() {
-			return -1
+		switch p := t.places[name]; {
+		case !p.isPresent():
+			return -2
+		case p.IsLeaving: // its one link would set the pace of its hand-over
+			return 2*e.Copies[name].Sound - 1
 		}
-		return e.Copies[name].Sound
+		return 2 * e.Copies[name].Sound
 	}
 	slices.SortFunc(names, func(a, b string) int {
 		return cmp.Or(cmp.Compare(trusted(b), trusted(a)), cmp.Compare(t.places[a].Role, t.places[b].Role), cmp.Compare(a, b))

@@ -9,7 +9,9 @@ spec:
   template:
     metadata:
       labels: {lull.example/part: agent}
+      annotations: {cluster-autoscaler.kubernetes.io/enable-ds-eviction: "true"} # so that it hands over its snapshots before its node goes
     spec:
+      terminationGracePeriodSeconds: 45
       serviceAccountName: lull-node
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       priorityClassName: system-node-critical
@@ -25,9 +27,10 @@ spec:
       containers:
         - name: agent
           {{- include "lull.image" . | nindent 10 }}
-          command: [lull, agent, --name=$(NODE), "--listen=[$(NODE_IP)]:7412", --pod-dir=/dev/shm/lull-pods]
+          command: [lull, agent, --name=$(NODE), "--listen=[$(NODE_IP)]:7412", --pod-dir=/dev/shm/lull-pods, {{ printf "--disk=%s" .Values.storage.eachNode | quote }}]
           env:
             - {name: LULL_HOME, value: /var/lib/lull/agent}
+            - {name: LULL_DISK_RESERVE, value: {{ quote .Values.storage.nodeReserve }}}
             - {{ include "lull.secret" (list "LULL_JOIN" "host") }}
             - {{ include "lull.secret" (list "LULL_POD_KEY" "pod-key") }}
             - {{ include "lull.field" (list "NODE" "spec.nodeName") }}

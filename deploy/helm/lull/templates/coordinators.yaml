@@ -124,6 +124,9 @@ spec:
             {{- end }}
           env:
             - {name: LULL_HOME, value: /tmp/home} # lull-kube links it to the home, for `kubectl exec`
+            {{- if not $claims }}
+            - {name: LULL_DISK_RESERVE, value: {{ quote $.Values.storage.nodeReserve }}}
+            {{- end }}
             - {{ include "lull.field" (list "POD_NAMESPACE" "metadata.namespace") }}
             - {{ include "lull.field" (list "NODE" "spec.nodeName") }}
             - {{ include "lull.field" (list "POD_IP" "status.podIP") }}
