@@ -125,19 +125,21 @@ func stepByAgent(u user) func() {
 	return func() { hit = a.privateStep("step_snapshot", object{"hit": hit, "kind": "next"}) }
 }
 
-// stepByPage counts until the variables of the new step have come, and leaves out their painting.
+// stepByPage counts until the new step's stack and variables are in the document, and leaves out their painting.
 func stepByPage(u user) func() {
 	b := openBrowser(u.T)
 	b.logIn(u, "hit/"+u.freightSnapshot(), "sam", "snapshot")
 	b.shows("#variables", "parcel")
-	b.run(`{
-		const plain = fetch;
-		window.fetch = (url, options) => plain(url, options).then((response) => (url === "api/locals" && window.onLocals?.(JSON.parse(options.body).hit), response));
-	}`)
 	return func() {
 		b.await(`new Promise((resolve) => {
-			const before = location.hash;
-			window.onLocals = (hit) => location.hash !== before && decodeURIComponent(location.hash).includes(hit) && hit.includes("~") && resolve(true);
+			const before = location.hash, observer = new MutationObserver(() => {
+				const isDrawn = location.hash !== before && document.querySelector("nav a[href*='tab=calls']").hash.startsWith(location.hash);
+				if (isDrawn && document.querySelector("#variables") && !document.querySelector(".reading[aria-busy=true] #stack, #variables :is([aria-busy=true], .loading)")) {
+					observer.disconnect();
+					resolve(true);
+				}
+			});
+			observer.observe(document.body, { subtree: true, childList: true, attributes: true });
 			document.querySelector("#stepping [name=next]").click();
 		})`)
 	}

@@ -18,6 +18,8 @@ interface ReadOptions<Data> {
   /** How long after an answer to ask again, if ever. A hidden tab waits. */
   againMs?: (data: Data) => number | undefined;
   isOutdated?: (data: Data) => boolean;
+  /** The answer, if it has been read ahead. */
+  ready?: Data;
 }
 
 /** Where values are read. The slot stays the same through a step, and the moment changes whenever a value may have. */

@@ -7,7 +7,7 @@ import { el } from "./dom.js";
 import { liveControls } from "./holding.js";
 import { copyControls, lineBasis, outputPanel, snapshotOf } from "./private.js";
 import { globalsTab, goroutinesTab } from "./processes.js";
-import { ask, askAt, read } from "./readings.js";
+import { ask, askAt, read, readEarly } from "./readings.js";
 import { moment, session } from "./session.js";
 import { sourceFile } from "./source.js";
 import { failedFrame, sameFrame, stackList } from "./stack.js";
@@ -102,12 +102,13 @@ function draw(name, id, isGone) {
   const { tab = "", process } = address().query;
   const goroutine = tab ? 0 : numberIn("goroutine");
   const start = goroutine ? { process, goroutine } : {};
+  const early = !goroutine && readEarly("stack", { hit: id });
   /** @param {{process?: string, goroutine?: number}} from @returns {Reading<Shown>} */
   const readStack = (from) => read(`stack ${name} ${JSON.stringify(from)}`, id, async (signal) => {
     const asked = moment();
     const stack = await call("stack", { hit: id, ...from }, signal);
     return { ...stack, id, moment: stack.live ? asked : "" };
-  }, { isOutdated: (stack) => stack.live && !isGone && stack.moment !== moment() });
+  }, { isOutdated: (stack) => stack.live && !isGone && stack.moment !== moment(), ready: early ? { ...early, id, moment: "" } : undefined });
   const own = readStack({});
   const stack = own.data;
   if (!stack) {

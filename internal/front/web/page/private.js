@@ -3,7 +3,7 @@
 import { call, isUnavailable } from "./api.js";
 import { el } from "./dom.js";
 import { stepButtons } from "./keys.js";
-import { redraw } from "./readings.js";
+import { readAhead, redraw } from "./readings.js";
 import { hasRole } from "./session.js";
 import { count } from "./text.js";
 import { basisMark, failure, form, panel } from "./widgets.js";
@@ -11,6 +11,8 @@ import { basisMark, failure, form, panel } from "./widgets.js";
 /** It is longer than it takes to elect a leader, or to restart a reader. */
 const failoverMs = 15_000;
 const retryMs = 200;
+/** The buttons are dimmed once a step has taken so long. */
+const slowMs = 200;
 
 /** Returns the id of the snapshot that a hit's private steps began at. @param {string} id */
 export const snapshotOf = (id) => id.split("~")[0];
@@ -46,6 +48,9 @@ function take(place, request) {
     try {
       if (snapshotOf(hit) === snapshot && !(isQueued && last.error)) {
         const step = await outlast({ hit, ...request });
+        if (waiting === 1) { // or else the user is past this step already
+          await readAhead(["stack", { hit: step.hit.id }], ["locals", { hit: step.hit.id, frame: 0 }]);
+        }
         last = { id: step.hit.id, step, kind: request.kind };
         if (step.output) {
           written.set(step.hit.id, step.output);
@@ -60,7 +65,7 @@ function take(place, request) {
     waiting--;
     redraw();
   });
-  redraw();
+  setTimeout(() => waiting > 0 && redraw(), slowMs);
 }
 
 /** What can be asked in words. */

@@ -29,6 +29,7 @@ export function redraw() {
   setTimeout(() => {
     isScheduled = false;
     draw();
+    early.clear();
     for (const [name, slot] of slots) {
       if (!slot.isUsed) {
         slot.ending.abort();
@@ -53,6 +54,29 @@ export function refresh(name) {
   }
 }
 
+/** The answers that the next drawing may take, by their calls. @type {Map<string, any>} */
+const early = new Map();
+
+/** @param {string} name @param {object} request */
+const callKey = (name, request) => JSON.stringify([name, Object.entries(request).sort()]);
+
+/**
+ * Makes, all at once, the calls that a view is about to ask for one after another. It is then drawn once, and not after each.
+ * @param {[keyof Methods, any][]} calls
+ */
+export async function readAhead(...calls) {
+  const answers = await Promise.allSettled(calls.map(([name, request]) => call(name, request))); // the view asks again for one that has failed
+  answers.forEach((answer, i) => answer.status === "fulfilled" && early.set(callKey(...calls[i]), answer.value));
+}
+
+/**
+ * @template {keyof Methods} Name
+ * @param {Name} name
+ * @param {object} request
+ * @returns {Methods[Name][1] | undefined}
+ */
+export const readEarly = (name, request) => early.get(callKey(name, request));
+
 /**
  * Returns a slot's data. When the question changes, the old data stays, marked as stale, until the new has come.
  * @template Data
@@ -62,7 +86,7 @@ export function refresh(name) {
  * @param {ReadOptions<Data>} options
  * @returns {Reading<Data>}
  */
-export function read(name, question, load, { againMs, isOutdated } = {}) {
+export function read(name, question, load, { againMs, isOutdated, ready } = {}) {
   const slot = slots.get(name) ?? { question: "", isStale: false, isDue: false, isUsed: true, isBusy: false, conflicts: 0, ending: new AbortController() };
   slots.set(name, slot);
   slot.isUsed = true;
@@ -73,6 +97,9 @@ export function read(name, question, load, { againMs, isOutdated } = {}) {
   }
   slot.ending.abort();
   Object.assign(slot, { question: text, isStale: slot.isStale || hasChanged, isDue: false, isBusy: true, ending: new AbortController() });
+  if (ready) {
+    return Object.assign(slot, { data: ready, error: undefined, isStale: false, isBusy: false });
+  }
   const { signal } = slot.ending;
   /** @param {Reading<Data>} outcome @param {number | undefined} restMs */
   const settle = (outcome, restMs) => {
@@ -115,6 +142,7 @@ export const ask = (slot, name, request, everyMs) => read(slot, request, (signal
  * @returns {Reading<Methods[Name][1]>}
  */
 export function askAt({ slot, moment, scope, isOver }, part, name, more) {
-  const reading = read(`${slot} ${part}`, [moment, scope, more], (signal) => call(name, /** @type {Methods[Name][0]} */ ({ ...scope, ...more }), signal));
+  const reading = read(`${slot} ${part}`, [moment, scope, more], (signal) => call(name, /** @type {Methods[Name][0]} */ ({ ...scope, ...more }), signal),
+    { ready: readEarly(name, { ...scope, ...more }) });
   return isOver && reading.data !== undefined ? { ...reading, error: undefined } : reading; // what was last seen stays, dimmed if it is stale
 }

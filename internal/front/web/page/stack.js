@@ -1,6 +1,7 @@
 // A stack across services, with a heading at each hop, and library frames folded.
 
 import { el } from "./dom.js";
+import { redraw } from "./readings.js";
 import { count, failureAt, functionOf, gapText, isOwn, position } from "./text.js";
 import { inferredMark, reveal } from "./widgets.js";
 
@@ -26,6 +27,9 @@ export function failedFrame(frames) {
   const [top] = frames;
   return top && failureAt(top) ? Math.max(0, frames.findIndex((frame) => isOwn(frame) && frame.process === top.process && frame.hop === top.hop)) : 0;
 }
+
+/** The folds that have been opened, by their height in the stack. Library frames are most of a stack, so the others are not drawn. @type {Set<number>} */
+const openedFolds = new Set();
 
 // A radio button gets the same click from an arrow key as from the pointer.
 let isArrowDown = false;
@@ -79,8 +83,8 @@ export function stackList(frames, picked, pick) {
     parts.push(el("p", "hop faint", "No call led here, though this process may have fetched the work itself."));
   }
   /** @param {number[]} run */
-  const fold = (run, hasPicked = run.includes(picked)) =>
-    el("details", { key: frames.length - run[0], effect: { on: hasPicked, run: (details) => { details.open ||= hasPicked; } } },
-      el("summary", "faint", count(run.length, "library frame")), run.map((index) => choice(index)));
+  const fold = (run, hasPicked = run.includes(picked), key = frames.length - run[0]) =>
+    el("details", { key, ontoggle: () => { openedFolds.add(key); redraw(); }, effect: { on: hasPicked, run: (details) => { details.open ||= hasPicked; } } },
+      el("summary", "faint", count(run.length, "library frame")), (hasPicked || openedFolds.has(key)) && run.map((index) => choice(index)));
   return el("div", { id: "stack", effect: { on: picked, run: (box) => reveal(box, ".frame:has(:checked)") } }, parts.map((part) => (Array.isArray(part) ? fold(part) : part)));
 }
