@@ -1,5 +1,7 @@
 # Hosts that are gone
 
+[The fence](fence.md) has replaced `--unreachable-is-gone`. The rest of this still holds where hosts cannot be fenced.
+
 ## The problem
 
 On real machines an idle host was destroyed in a pause. A minute later stops were still off, waiting for `lull forget`.

@@ -10,7 +10,6 @@ The fleet file has none.
 |---|---|---|---|
 | `build --debug-main` | Every line and variable of the main module | 61 to 212% more CPU in that code | [values](values.md) |
 | `break --snapshot --pause` | Copies of one moment | A clock at 0.1 to 0.6 of real time, with 60 engineers | [snapshot-forks](snapshot-forks.md) |
-| `coordinator --unreachable-is-gone` | Stops return with no operator | A host that was only cut off came back 4.7 s ahead, against 0.17 ms | [gone-hosts](gone-hosts.md) |
 | `break --always-ready` | A hit that nobody can repeat or announce stops a large fleet | Everyone's clock is slow while it waits | [windows](windows.md) |
 | `coordinator --max-lag` | Outside systems never see more lag than that | A long stop is cut short | [repaying-lag](repaying-lag.md) |
 | `coordinator --step-wall-clock` | 15 minutes of lag are repaid in under an hour, not six | A program can notice the steps | [repaying-lag](repaying-lag.md) |

@@ -11,6 +11,8 @@ description: |
   debugger for systems of many Go services
   lull stops a whole fleet at a breakpoint, shows one call stack across network
   calls, and erases the pause from every process's clock.
+scripts:
+  preremove: deploy/debian/prerm
 contents:
   - {src: lull, dst: /usr/bin/lull}
   - {src: deploy/systemd/lull-*.service, dst: /usr/lib/systemd/system/}

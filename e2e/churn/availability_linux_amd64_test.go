@@ -26,8 +26,10 @@ type triple struct {
 	coordinators map[string]*machine
 }
 
-func newTriple(t *testing.T, args ...string) triple {
-	s := triple{newSite(t, args...), map[string]*machine{}}
+func newTriple(t *testing.T, args ...string) triple { return tripleOf(newSite(t, args...), args...) }
+
+func tripleOf(first *site, args ...string) triple {
+	s, t := triple{first, map[string]*machine{}}, first.T
 	ticket := strings.TrimSpace(s.admin.Do("invite", "--coordinator"))
 	for n := 91; n <= 93; n++ {
 		if n == 93 {
@@ -114,8 +116,16 @@ func (s *site) captures() bool {
 }
 
 func TestAHostIsDestroyedEachMinute(t *testing.T) {
-	p := newPlatform(t)
-	s := newTriple(t, p.flag())
+	t.Parallel()
+	t.Run("gone-check", func(t *testing.T) {
+		p := newPlatform(t)
+		newTriple(t, p.flag()).loseAHostEachMinute(p)
+	})
+	t.Run("fence", func(t *testing.T) { tripleOf(newFencingSite(t)).loseAHostEachMinute(newPlatform(t)) })
+}
+
+func (s triple) loseAHostEachMinute(p platform) {
+	t := s.T
 	s.run(s.victim, ":8000")
 	s.engage()
 	ctx, stop := context.WithCancel(t.Context())

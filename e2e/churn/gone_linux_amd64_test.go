@@ -48,8 +48,8 @@ func TestHostLosesItsProcessesAndReturns(t *testing.T) {
 	s.stopAtHit(4)
 }
 
-func TestBusyHostDestroyedWhereSilenceIsTrusted(t *testing.T) {
-	s := newSite(t, "--unreachable-is-gone")
+func TestBusyHostDestroyedIsFenced(t *testing.T) {
+	s := newFencingSite(t)
 	s.run(s.victim, ":8000")
 	s.engage()
 	s.expectDropped(s.destroyVictim(), "no other host can reach it")
@@ -184,7 +184,7 @@ func TestHostThatStartedAServiceUnheardIsKept(t *testing.T) {
 }
 
 func TestACountGoesOnWithoutAHostThatHadPartOfIt(t *testing.T) {
-	s := newSite(t, "--unreachable-is-gone")
+	s := newFencingSite(t)
 	s.run(s.victim, ":8000")
 	s.admin.Do("break", "ticker", "main.tick", "--capture", "--hit-count", "1000000")
 	s.engage()

@@ -29,7 +29,8 @@ var quick = []string{
 	"TestHostWhoseLiveServiceRefusesIsKept", "TestFirstServiceAfterARebootHasTheFleetsClock", "TestMemberOnACutHostStartsArmed",
 	"TestAStopThatALostHostEndsIsKept", "TestAPauseOutlastsAHostThatThePlatformCallsGone", "TestAHostWhoseAddressIsReusedIsDropped", "TestAHostThatIsDestroyedInAnOutageIsDropped/gone-check",
 	"TestAnotherMachineGetsABusyHostsNameOnlyOnceThatHasLeft", "TestAHostThatServesInALaterBootIsKept", "TestAHostThatIsDestroyedAsItJoinsLeaves", "TestAnIdleHostThatIsLostWithTheLeaderLeaves",
-	"TestTheLeadGoesToADiskWithRoomAndEveryFile",
+	"TestTheLeadGoesToADiskWithRoomAndEveryFile", "TestBusyHostDestroyedIsFenced", "TestAFencedHostReturnsInStep/ahead", "TestAFencedHostReturnsInStep/briefly",
+	"TestFencesOutlastAnAgentAndAreRemoved", "TestSomeHostsAreNotFenced/last_of_its_group", "TestSomeHostsAreNotFenced/half_of_the_fleet", "TestAStopOutlivesLeadersAndHosts",
 }
 
 func TestMain(m *testing.M) { rig.Main(m) }
@@ -50,9 +51,21 @@ type site struct {
 	admin  rig.User
 	hosts  []*machine
 	victim *machine // h4
+
+	mayFence bool
 }
 
+// newSite returns one whose agents lack CAP_NET_ADMIN, and so fence nobody.
 func newSite(t *testing.T, coordinatorArgs ...string) *site {
+	return openSite(t, false, coordinatorArgs)
+}
+
+// newFencingSite returns one whose agents may fence. Their rules are in their machines' own network namespaces.
+func newFencingSite(t *testing.T) *site {
+	return openSite(t, true, nil)
+}
+
+func openSite(t *testing.T, mayFence bool, coordinatorArgs []string) *site {
 	if !*allFaults && !slices.Contains(quick, t.Name()) {
 		t.Skip("needs -all-faults")
 	}
@@ -60,7 +73,7 @@ func newSite(t *testing.T, coordinatorArgs ...string) *site {
 		t.Skipf("machines need root, nsenter and ip: %v: %s", err, out)
 	}
 	t.Parallel()
-	s := &site{T: t, dir: rig.Dir(t)}
+	s := &site{T: t, dir: rig.Dir(t), mayFence: mayFence}
 	t.Cleanup(func() {
 		logs, _ := filepath.Glob(filepath.Join(s.dir, "*.log"))
 		for _, log := range logs {
@@ -100,7 +113,11 @@ func (s *site) boot(name string) *machine {
 	s.Cleanup(m.destroy)
 	rig.Must(ready.Read(make([]byte, 1)))
 	m.Client = fleettest.Client{Binary: filepath.Join(s.dir, name+".sh"), Home: filepath.Join(s.dir, name)}
-	script := fmt.Appendf(nil, "#!/bin/sh\nexec %s %s \"$@\"\n", m.enter(), rig.Lull())
+	limit := "setpriv --bounding-set -net_admin"
+	if s.mayFence {
+		limit = ""
+	}
+	script := fmt.Appendf(nil, "#!/bin/sh\nexec %s %s %s \"$@\"\n", m.enter(), limit, rig.Lull())
 	syscall.ForkLock.RLock() // a child that had the script open would keep it from running
 	defer syscall.ForkLock.RUnlock()
 	rig.Check(s, os.WriteFile(m.Binary, script, 0o700))

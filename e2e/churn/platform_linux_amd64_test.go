@@ -44,7 +44,7 @@ func TestAPauseOutlastsAHostThatThePlatformCallsGone(t *testing.T) {
 	before := s.admin.Print("main.now", "--process", "ticker-h1")
 	p.destroyVictim(s)
 	s.until("rid of h4", func(status api.Status) bool { return !hasHost(status, "h4") })
-	time.Sleep(3 * time.Second) // the pause would have lapsed by now
+	time.Sleep(7 * time.Second) // the pause would have lapsed by now
 	if status := rig.Ask[api.Status](s.admin, "status"); status.State != api.Paused {
 		t.Fatalf("the pause has ended: %s", status.Notice)
 	}
@@ -69,7 +69,7 @@ func TestAHostThatThePlatformStillRunsIsKept(t *testing.T) {
 }
 
 func TestAHostWhoseAddressIsReusedIsDropped(t *testing.T) {
-	s := newSite(t, "--unreachable-is-gone")
+	s := newFencingSite(t)
 	s.run(s.victim, ":8000")
 	s.engage()
 	s.destroyVictim()
@@ -82,17 +82,19 @@ func TestAHostWhoseAddressIsReusedIsDropped(t *testing.T) {
 
 func TestAHostThatIsDestroyedInAnOutageIsDropped(t *testing.T) {
 	t.Parallel()
-	for _, way := range []string{"gone-check", "unreachable-is-gone"} {
+	for _, way := range []string{"gone-check", "fence"} {
 		t.Run(way, func(t *testing.T) {
-			p, flag := newPlatform(t), "--unreachable-is-gone"
+			p, flags := newPlatform(t), []string(nil)
 			if way == "gone-check" {
-				flag = p.flag()
+				flags = append(flags, p.flag())
 			}
-			s := newSite(t, flag)
-			s.run(s.victim, ":8000")
+			s := openSite(t, way == "fence", flags)
+			if s.run(s.victim, ":8000"); way == "fence" {
+				s.awaitFootprints()
+			}
 			s.signal(s.hub, "KILL", rig.Lull())
 			p.destroyVictim(s)
-			s.startCoordinator(flag)
+			s.startCoordinator(flags...)
 			s.until("rid of h4", func(status api.Status) bool { return !hasHost(status, "h4") })
 			s.admin.Do("hits")
 			s.engage()

@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/agent/arming"
 	"lull.example/lull/internal/agent/binaries"
 	"lull.example/lull/internal/agent/counts"
+	"lull.example/lull/internal/agent/fence"
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/lend"
 	"lull.example/lull/internal/agent/losses"
@@ -127,6 +128,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return a.keepToRation(working) })
 	tasks.Go(func() error { return a.orders.KeepFiled(working) })
 	tasks.Go(a.hits.watchRings)
+	tasks.Go(func() error { a.fences.Run(working); return nil })
 	tasks.Go(func() error { a.segments.Scrub(working); return nil })
 	tasks.Go(func() error { return a.peers.FindSilent(working, a.unanswered) })
 	tasks.Go(func() error { return a.hits.watchRuns(working) })
@@ -177,6 +179,10 @@ func (a *agent) open() (err error) {
 	if err != nil {
 		return err
 	}
+	a.fences = fence.Open(fence.Config{
+		Home: string(a.config.Home), File: a.dir.Path("fences"), Agent: a.session.Port.Address(), ServesPods: a.config.PodDir != "",
+		Services: func() []int { return a.processes.Services() },
+	})
 	admitting := &admitHost{agent: a}
 	a.peers = peers.New(admitting)
 	a.peers.Boot = session.ThisBoot()
@@ -206,7 +212,7 @@ func (a *agent) open() (err error) {
 	a.processes, err = processes.Open(processes.Config{
 		Ctx: a.ctx, Home: a.config.Home, Users: a.config.Users, PodDir: a.config.PodDir, Dir: a.dir, Members: &a.members, Clock: memberClock{a.host},
 		Page: a.page, Counters: a.counts.Counters(), Freezer: a.freezer, Orders: a.orders, Arming: a.arming, GuardWorked: a.governor.Overlook,
-		Gate: admission.New(admitting, a.peers.Poll), Pauses: a.pauses, Uplink: &a.uplink, Session: a.session, Peers: a.peers, Probes: a.config.Probes,
+		Gate: admission.New(admitting, a.peers.Poll), Pauses: a.pauses, Uplink: &a.uplink, Session: a.session, Peers: a.peers, Fences: a.fences, Probes: a.config.Probes,
 	})
 	if err != nil {
 		return err
@@ -282,6 +288,9 @@ func (a *agent) signOff(cause error) {
 	leaving, giveUp := context.WithDeadline(a.ctx, a.uplink.LastHeard().Add(patience))
 	defer giveUp()
 	a.session.Leave(leaving)
+	if !errors.Is(cause, ErrAbandoned) { // no service is left to shield
+		a.fences.Close()
+	}
 }
 
 // How long an agent that is told to stop waits for services that may be ending with it.

@@ -9,6 +9,7 @@ import (
 	"lull.example/lull/internal/agent/arming"
 	"lull.example/lull/internal/agent/binaries"
 	"lull.example/lull/internal/agent/counts"
+	"lull.example/lull/internal/agent/fence"
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/hotline"
 	"lull.example/lull/internal/agent/losses"
@@ -49,6 +50,7 @@ type host struct {
 	peers     *peers.Circle
 	processes *processes.Keeper
 	orders    *orders.Copy
+	fences    *fence.Keeper
 	session   *session.Session
 	uplink    uplink.Link
 	members   members.Table

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"log/slog"
 
 	"lull.example/lull/internal/agent/session"
 	"lull.example/lull/internal/agent/vitals"
@@ -20,6 +21,9 @@ func (a sessionHost) Inventory() hostapi.Inventory { return a.arming.Inventory()
 func (a sessionHost) Memory() uint64 { return vitals.MemoryID(a.dir.ClockPage()) }
 
 func (a sessionHost) Welcomed(welcome hostapi.Welcome, old, now session.Enrolment) error {
+	if _, err := a.fences.Set(a.ctx, welcome.Fences); err != nil {
+		slog.Warn("this host cannot keep the fleet's fences, so a lost host that returns would reach its services", "error", err)
+	}
 	a.keeping.FollowLeader(welcome.LedSince)
 	newKey := a.orders.Get().TagKey != welcome.Orders.TagKey
 	if a.orders.Get().Fleet != welcome.Orders.Fleet && a.hits.lacksOrders.Swap(false) {

@@ -94,8 +94,18 @@ type Status struct {
 	Users []string `json:"users,omitempty"`
 	// Outside is what the platform last said should be in the fleet, and is not.
 	Outside []Outsider `json:"outside,omitempty"`
+	// Fences are around the hosts that were lost, the oldest first.
+	Fences []Fence `json:"fences,omitempty"`
 	// Crashed has the services that have recently ended badly, the latest first.
 	Crashed []Crash `json:"crashed,omitempty"`
+}
+
+// A Fence keeps the traffic of a lost host's services out of the fleet, until that host's clock has met the fleet's.
+type Fence struct {
+	Host    string    `json:"host"`
+	Address string    `json:"address"`
+	Since   time.Time `json:"since"`
+	IsBack  bool      `json:"back,omitempty"` // the host answers again, and its clock is on its way
 }
 
 // A Crash is the end of a process.

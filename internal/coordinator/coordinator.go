@@ -78,11 +78,8 @@ type Config struct {
 	HoldLimit time.Duration // how long a hold lasts unless it is extended
 	IdleLimit time.Duration // how long a hold lasts while its user does nothing and others wait
 	Snapshots snapshots.Limits
-	// UnreachableIsGone drops a host that nobody can reach, even if it had services, so stops return by themselves. It is off because a host
-	// that was only cut off returns with its clock ahead. Turn it on where no such machine ever returns. See journal/gone-hosts.md.
-	UnreachableIsGone bool
 	// GoneCheck gives the platform's word on a silent host, which then leaves safely and by itself. It is off because only the operator
-	// knows how to ask. Set it wherever machines are destroyed with their services running. See journal/gone-hosts.md.
+	// knows how to ask. Set it where hosts cannot be fenced, and so that fences fall. See journal/gone-hosts.md.
 	GoneCheck inquest.Check
 	// Certificate returns the one that browsers get, in place of a self-signed one at which they warn. It is off because lull has none
 	// that they trust. Set it if you have one for the coordinators' names. See journal/page-as-debugger.md.
@@ -135,7 +132,7 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 		return err
 	}
 	c.openRoster(config, m.port, outdated)
-	if err := c.roster.RecallDoubt(); err != nil {
+	if err := cmp.Or(c.roster.RecallFences(), c.roster.RecallDoubt()); err != nil {
 		return err
 	}
 	m.keepDoubt.Store(new(c.roster.KeepDoubt))
@@ -247,7 +244,7 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated
 	unsure := c.member.mayBeOld && c.term.IsAlone()
 	c.member.mayBeOld = false
 	c.roster = roster.New(roster.Config{
-		Ctx: c.ctx, Address: c.address, Everywhere: port.Address().Addr().IsUnspecified(), Unsure: unsure, UnreachableIsGone: config.UnreachableIsGone,
+		Ctx: c.ctx, Address: c.address, Everywhere: port.Address().Addr().IsUnspecified(), Unsure: unsure,
 		Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Recoveries: &c.recoveries, Clock: c.clock, Tickets: c.tickets,
 		DB: c.db, Mark: c.term.Mark, Committed: &c.member.Applied, IsAlone: c.term.IsAlone, Outdated: outdated, HasTicket: config.Join != "",
 		Caller: func(ctx context.Context) roster.Caller {
@@ -274,7 +271,7 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated
 			}
 		},
 	})
-	c.admin.Roster = c.roster
+	c.admin.Roster, c.status.Fences = c.roster, c.roster.Fences
 }
 
 // unheard is counts.Fleet's Unheard.

@@ -53,6 +53,9 @@ type Status struct {
 	Braker    HostID // a host that asks for the brake, if any
 	Silent    []HostID
 	Unaligned []HostID // their clocks are being brought to the fleet's by rate
+	Overdue   []Overdue
+	// Fenced hosts have been set aside, and their clocks have yet to meet the fleet's. Those of them that are Away do not answer, which changes with no new Version.
+	Fenced, Away []HostID
 }
 
 // Status describes the present.
@@ -84,6 +87,7 @@ func (c *Coordinator) Status() Status {
 			s.Unaligned = append(s.Unaligned, m.id)
 		}
 	}
+	c.describeFences(&s, now)
 	return s
 }
 

@@ -59,6 +59,8 @@ type JoinRequest struct {
 	// Session names the session, and is the coordinator's secret for calling back.
 	Session string `json:"session"`
 	Site    Site   `json:"site"`
+	// Network names the agent's network namespace, within its Boot.
+	Network string `json:"network,omitempty"`
 	// Memory tells the host's shared memory, which has its rings, from any earlier in that boot. It is 0 if unknown.
 	Memory    uint64    `json:"memory,omitempty"`
 	Boot      Boot      `json:"boot"`
@@ -91,6 +93,8 @@ type Welcome struct {
 	Version uint64   `json:"version"` // of the orders
 	// LedSince tells one leader, or run of a lone coordinator, from the next.
 	LedSince int64 `json:"led_since,omitempty"`
+	// Fences must be up before the host starts a service.
+	Fences []Fence `json:"fences,omitempty"`
 }
 
 // An Inventory is the state of a host's processes.

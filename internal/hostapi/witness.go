@@ -20,6 +20,8 @@ type Vitals struct {
 	Forks bool                `json:"forks,omitempty"` // there are services that the inventory does not list
 	// Waits means that the host starts no first service while it is cut off from everyone.
 	Waits bool `json:"waits,omitempty"`
+	// Footprint is nil until the agent has looked.
+	Footprint *Footprint `json:"footprint,omitempty"`
 }
 
 // WitnessRequest describes the silent host.
@@ -33,6 +35,9 @@ type WitnessRequest struct {
 	AddressReused bool `json:"address_reused,omitempty"`
 	// Unheard is the time since the host's last report. If it has asked the witness's leave to start a service since, that report is out of date.
 	Unheard time.Duration `json:"unheard"`
+	// Patience, if it is set, asks only whether the host's kernel can be reached, and says how long each try may take.
+	Patience time.Duration `json:"patience,omitempty"`
+	Pods     []netip.Addr  `json:"pods,omitempty"` // as in its Fence
 }
 
 // A Testimony is what a witness found.
@@ -53,6 +58,16 @@ const (
 // MayServe reports whether the host had services, or would start one with nobody's leave.
 func (i Inventory) MayServe() bool {
 	return len(i.Processes) > 0 || i.Vitals == nil || i.Vitals.Forks || !i.Vitals.Waits
+}
+
+// Ports returns those of Vitals, for the processes that are listed.
+func (i Inventory) Ports() (ports []uint16) {
+	for _, process := range i.Processes {
+		if i.Vitals != nil {
+			ports = append(ports, i.Vitals.Ports[process.Incarnation]...)
+		}
+	}
+	return ports
 }
 
 // Dismiss comes before the host with an id is dropped on its platform's word. For a while, the callee lets

@@ -15,6 +15,11 @@ func (k *Keeper) Examine(_ context.Context, request api.DiagnoseRequest) (e host
 	if !request.BeforePause {
 		e.Findings = doctor.Host(k.config.Users...)
 		k.listStrays(map[int]bool{})
+		if problem := k.config.Fences.Problem(); problem != "" {
+			e.Findings = append(e.Findings, doctor.Findingf(api.Warning, doctor.CheckPermissions,
+				"%s, so the fleet cannot fence a lost host, and that would turn stops off; fences need agents that are root or have CAP_NET_ADMIN, "+
+					"nftables, and services in their agent's network or in pods; or else give the coordinators --gone-check", problem))
+		}
 	}
 	groups := map[int]string{os.Getpid(): ""}
 	programs := map[string]bool{}

@@ -15,6 +15,7 @@ import (
 
 	"lull.example/lull/internal/agent/admission"
 	"lull.example/lull/internal/agent/arming"
+	"lull.example/lull/internal/agent/fence"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/orders"
 	"lull.example/lull/internal/agent/pause"
@@ -59,6 +60,7 @@ type Config struct {
 	Uplink  *uplink.Link
 	Session *session.Session
 	Peers   *peers.Circle
+	Fences  *fence.Keeper
 }
 
 // A Clock is the host's part in the clock protocol, which it may have yet to join.

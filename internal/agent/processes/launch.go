@@ -86,6 +86,7 @@ func (k launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	if err := k.addMember(m); err != nil {
 		return err
 	}
+	k.config.Fences.Admit(m.PID)
 	k.admitted.Delete(p.ID)
 	m.ListedIn = k.config.Uplink.InventorySerial()
 	k.config.Dir.Save(m.Record)

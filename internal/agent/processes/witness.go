@@ -2,7 +2,9 @@ package processes
 
 import (
 	"context"
+	"maps"
 	"reflect"
+	"slices"
 	"time"
 
 	"lull.example/lull/internal/agent/vitals"
@@ -27,6 +29,7 @@ func (k *Keeper) trackVitals() error {
 		if looked || k.vitals.Load() == nil || now.Forks && len(pids) == 0 {
 			now.Forks = len(k.forks(k.config.Members.LivingPids())) > 0
 		}
+		now.Footprint = k.config.Fences.Footprint()
 		now.Waits = len(k.config.Orders.Get().Roster.ByID) != 1 // with none, it has yet to join
 		if !reflect.DeepEqual(k.vitals.Swap(new(now)), &now) {
 			k.config.Uplink.InventoryChanged()
@@ -36,8 +39,14 @@ func (k *Keeper) trackVitals() error {
 	return nil
 }
 
+// Services returns the pids of the members and their forks, in order.
+func (k *Keeper) Services() []int {
+	known := k.config.Members.LivingPids()
+	return slices.Sorted(slices.Values(append(slices.Collect(maps.Keys(known)), k.forks(known)...)))
+}
+
 func (k *Keeper) Witness(ctx context.Context, request hostapi.WitnessRequest) (hostapi.Testimony, error) {
-	if k.config.Peers.AskedWithin(request.Agent, request.Unheard) {
+	if isAnothers := request.AddressReused && request.Patience > 0; !isAnothers && k.config.Peers.AskedWithin(request.Agent, request.Unheard) {
 		return hostapi.AgentAnswers, nil
 	}
 	var services []proc.ID

@@ -162,6 +162,7 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 	if err != nil {
 		return err
 	}
+	network, _ := os.Readlink("/proc/self/ns/net") // a kernel with no namespaces has only one
 	old := s.enrolment.get()
 	name := cmp.Or(s.config.Name, old.Name, machine)
 	s.config.Uplink.SetJoining(name, secret)
@@ -174,7 +175,7 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 		Protocol: hostapi.Protocol, Version: version.String(),
 		Name: name, AnyName: s.config.Name == "", Hostname: machine,
 		PID: os.Getpid(), Address: s.address(), Fingerprint: s.Identity.Fingerprint, Session: secret,
-		Boot: ThisBoot(), Memory: s.config.Host.Memory(), Advertised: s.config.Advertise != "",
+		Boot: ThisBoot(), Network: network, Memory: s.config.Host.Memory(), Advertised: s.config.Advertise != "",
 		Site: s.enrolment.site, Orders: orders, Commit: old.Commit, Inventory: s.config.Host.Inventory(), Backups: s.Backups.Names(),
 		Coordinators: s.config.Home.Coordinators(s.ticket.Coordinator),
 	})

@@ -74,21 +74,35 @@ func portsOf(pid int, listeners map[string]uint16) (ports []uint16) {
 
 // listenersAt returns the ports of this network namespace's listeners, by their names in /proc/PID/fd.
 func listenersAt(address netip.Addr) map[string]uint16 {
-	const port, source, inode, size = 4, 8, 68, 72 // in a struct inet_diag_msg
 	listeners := map[string]uint16{}
+	eachListener(func(name string, local netip.AddrPort, attributes []byte) {
+		takesFamily := local.Addr().Is4() == address.Is4() || address.Is4() && !isV6Only(attributes)
+		if local.Addr() == address || local.Addr().IsUnspecified() && takesFamily {
+			listeners[name] = local.Port()
+		}
+	})
+	return listeners
+}
+
+// Listeners returns all of this network namespace's TCP listeners, by their names in /proc/PID/fd.
+func Listeners() map[string]netip.AddrPort {
+	listeners := map[string]netip.AddrPort{}
+	eachListener(func(name string, local netip.AddrPort, _ []byte) { listeners[name] = local })
+	return listeners
+}
+
+func eachListener(visit func(name string, local netip.AddrPort, attributes []byte)) {
+	const port, source, inode, size = 4, 8, 68, 72 // in a struct inet_diag_msg
 	for family, length := range map[byte]int{unix.AF_INET: 4, unix.AF_INET6: 16} {
 		for _, m := range askForListeners(family) {
 			if len(m.Data) < size {
 				continue
 			}
 			local, _ := netip.AddrFromSlice(m.Data[source:][:length])
-			takesFamily := local.Unmap().Is4() == address.Is4() || address.Is4() && !isV6Only(m.Data[size:])
-			if local = local.Unmap(); local == address || local.IsUnspecified() && takesFamily {
-				listeners[fmt.Sprintf("socket:[%d]", binary.NativeEndian.Uint32(m.Data[inode:]))] = binary.BigEndian.Uint16(m.Data[port:])
-			}
+			name := fmt.Sprintf("socket:[%d]", binary.NativeEndian.Uint32(m.Data[inode:]))
+			visit(name, netip.AddrPortFrom(local.Unmap(), binary.BigEndian.Uint16(m.Data[port:])), m.Data[size:])
 		}
 	}
-	return listeners
 }
 
 // isV6Only reads the attributes of a struct inet_diag_msg.

@@ -34,12 +34,12 @@ const (
 )
 
 // knock connects to some ports at once, and sends nothing. An error is this host's own trouble.
-func knock(ctx context.Context, addresses ...netip.AddrPort) ([]answer, error) {
+func knock(ctx context.Context, patience time.Duration, addresses ...netip.AddrPort) ([]answer, error) {
 	answers, errs := make([]answer, len(addresses)), make([]error, len(addresses))
 	var knocks sync.WaitGroup
 	for i, address := range addresses {
 		knocks.Go(func() {
-			conn, err := (&net.Dialer{Timeout: knockPatience}).DialContext(ctx, "tcp", address.String())
+			conn, err := (&net.Dialer{Timeout: patience}).DialContext(ctx, "tcp", address.String())
 			switch failure, _ := errors.AsType[net.Error](err); {
 			case err == nil:
 				answers[i] = accepted
@@ -75,23 +75,28 @@ func Testify(ctx context.Context, request hostapi.WitnessRequest, machine string
 	if request.AddressReused {
 		return hostapi.NoneAnswers, nil
 	}
-	answers, err := knock(ctx, request.Agent) // first, so that services are left alone if it answers
-	if err != nil || answers[0] == accepted {
+	patience, lately := knockPatience, recently
+	if request.Patience > 0 {
+		patience, lately = request.Patience, 0
+	}
+	began := time.Now()
+	answers, err := knock(ctx, patience, request.Agent) // first, so that services are left alone if it answers
+	if err != nil || answers[0] == accepted || answers[0] == refused && request.Patience > 0 {
 		return hostapi.AgentAnswers, err
 	}
 	var ports []netip.AddrPort
 	for _, port := range request.Ports {
 		ports = append(ports, netip.AddrPortFrom(request.Agent.Addr(), port))
 	}
-	more, err := knock(ctx, ports...)
+	more, err := knock(ctx, patience, ports...)
 	answers = append(answers, more...)
 	least, most := slices.Min(answers), slices.Max(answers)
 	if err != nil || most == accepted {
 		return hostapi.ServiceAnswers, err
 	}
 	// A service that has closed its port may go on talking. Connections to a lost machine linger, but hear nothing.
-	connected, heard, err := inTouch(services, func(peer netip.AddrPort) bool {
-		return slices.Contains(ports, peer) || peer.Addr() == request.Agent.Addr() && !peer.Addr().IsLoopback()
+	connected, heard, err := inTouch(services, max(lately, time.Since(began)), func(peer netip.AddrPort) bool {
+		return slices.Contains(ports, peer) || slices.Contains(request.Pods, peer.Addr()) || peer.Addr() == request.Agent.Addr() && !peer.Addr().IsLoopback()
 	})
 	switch {
 	case err != nil || heard || connected && most == refused:
@@ -105,11 +110,11 @@ func Testify(ctx context.Context, request hostapi.WitnessRequest, machine string
 }
 
 // inTouch reports whether any of the services has a connection to a peer, and whether one has heard from it recently.
-func inTouch(services []proc.ID, matches func(netip.AddrPort) bool) (connected, heard bool, err error) {
+func inTouch(services []proc.ID, lately time.Duration, matches func(netip.AddrPort) bool) (connected, heard bool, err error) {
 	for _, id := range services {
 		err = errors.Join(err, proc.EachSocket(id, func(s proc.Socket) {
 			if s.State == unix.BPF_TCP_ESTABLISHED && matches(s.Remote()) {
-				connected, heard = true, heard || time.Duration(min(s.Last_ack_recv, s.Last_data_recv))*time.Millisecond < recently
+				connected, heard = true, heard || time.Duration(min(s.Last_ack_recv, s.Last_data_recv))*time.Millisecond < lately
 			}
 		}))
 	}

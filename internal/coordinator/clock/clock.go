@@ -15,6 +15,7 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
 )
 
 const (
@@ -54,8 +55,9 @@ func (c *Clock) StopsOff(status pacer.Status) string {
 // Unjoined names the hosts that have had no session with this coordinator. One may still answer
 // datagrams, as an earlier release does, and would then hold the fleet at hits that nobody hears of.
 func (c *Clock) Unjoined() (names []string) {
+	fenced := sync.OnceValue(func() []pacer.HostID { return c.Status().Fenced })
 	for id, member := range c.Orders.Get().Roster.ByID {
-		if c.Hosts.Link(id) == nil {
+		if c.Hosts.Link(id) == nil && !slices.Contains(fenced(), hostapi.ClockID(id)) {
 			names = append(names, member.Name)
 		}
 	}

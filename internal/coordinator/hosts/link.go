@@ -26,6 +26,7 @@ type Link struct {
 	Name       string
 	PID        int
 	Site       hostapi.Site
+	Network    string // its boot and its network namespace
 	Memory     uint64 // as in its hostapi.JoinRequest
 	Advertised bool   // as in its hostapi.JoinRequest
 	Ticket     ticket.Claim
@@ -59,10 +60,10 @@ type Link struct {
 func NewLink(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) *Link {
 	l := &Link{
 		PID: request.PID, Site: request.Site, Memory: request.Memory, Advertised: request.Advertised, Backups: request.Backups, address: address, session: request.Session,
-		machineID: request.Boot.Machine,
-		Client:    rpc.NewClient(address.String(), request.Fingerprint, request.Session),
-		Contact:   readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)},
-		Segments:  segment.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.SegmentSecret(request.Session)},
+		machineID: request.Boot.Machine, Network: request.Boot.ID + " " + request.Network,
+		Client:   rpc.NewClient(address.String(), request.Fingerprint, request.Session),
+		Contact:  readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)},
+		Segments: segment.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.SegmentSecret(request.Session)},
 	}
 	l.intents.Store(&request.Orders.Intents)
 	l.returned.Store(new(time.Now()))

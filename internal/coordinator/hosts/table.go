@@ -100,6 +100,9 @@ func (t *Table) Remove(id int) {
 	t.changed.Broadcast()
 }
 
+// NoteFenced wakes those who wait for every host, since the fleet goes on without some.
+func (t *Table) NoteFenced() { t.changed.Broadcast() }
+
 // Report takes an inventory, unless a newer one came first.
 func (t *Table) Report(link *Link, inventory hostapi.Inventory) {
 	t.mu.Lock()

@@ -31,8 +31,6 @@ type Inquest struct {
 	Inventory hostapi.Inventory // its last
 	// Peers has the ids on its own copy of the roster, if that is known. Half of those can let it start a service.
 	Peers []int
-	// TrustSilence takes a host for gone that nobody can reach, though it had services.
-	TrustSilence bool
 	// AddressReused says that another host has its address now.
 	AddressReused bool
 
@@ -52,9 +50,7 @@ func (q *Inquest) Hold(ctx context.Context, witnesses []Witness, hosts int) (gon
 	if slices.ContainsFunc(q.Inventory.Processes, func(p api.Process) bool { return p.Severed }) {
 		request.Inode = 0 // they use an earlier page
 	}
-	for _, process := range q.Inventory.Processes {
-		request.Ports = append(request.Ports, vitals.Ports[process.Incarnation]...)
-	}
+	request.Ports = q.Inventory.Ports()
 
 	// One is asked first, so that a host which lives is not called by the whole fleet.
 	first := witnesses[max(0, slices.IndexFunc(witnesses, func(w Witness) bool { return w.Machine == q.Machine }))]
@@ -107,8 +103,6 @@ func (q *Inquest) doubt(w Witness, found hostapi.Testimony, err error) string {
 		return "its agent's port still answers " + w.Name
 	case found == hostapi.ServiceAnswers:
 		return "its services still answer " + w.Name
-	case found == hostapi.NoneAnswers && q.TrustSilence:
-		return ""
 	case found == hostapi.NoneAnswers && q.mayServe():
 		return "it cannot be reached, so it may be only cut off, with its services running"
 	case found != hostapi.NoneAnswers && found != hostapi.AllRefuse:
@@ -130,7 +124,7 @@ func (q *Inquest) hasMostPeers(witnesses []Witness) bool {
 			count++
 		}
 	}
-	return q.TrustSilence || q.Peers == nil || 2*count > len(q.Peers)
+	return q.Peers == nil || 2*count > len(q.Peers)
 }
 
 // mayServe allows for a host that has found itself alone since its last inventory.

@@ -43,7 +43,6 @@ func busyHost() *Inquest {
 func TestAnyDoubtKeepsAHost(t *testing.T) {
 	busy := func(*Inquest) {}
 	idle := func(q *Inquest) { q.Inventory.Processes = nil }
-	trusting := func(q *Inquest) { q.TrustSilence = true }
 	portless := func(q *Inquest) { q.Inventory.Vitals.Ports = nil }
 	for i, c := range []struct {
 		host  func(*Inquest)
@@ -55,7 +54,6 @@ func TestAnyDoubtKeepsAHost(t *testing.T) {
 		{portless, said{hostapi.PageUnused}, 2, true, "same machine"},
 		{busy, said{hostapi.PageInUse, refuse}, 3, false, "still run"},
 		{busy, said{refuse, refuse}, 3, false, "does not show"},
-		{trusting, said{refuse, refuse}, 3, false, "does not show"},
 		{idle, said{refuse, refuse}, 3, true, "refuses every"},
 		{idle, said{refuse}, 2, true, "refuses every"},
 		{idle, said{refuse}, 3, false, "too few"},
@@ -78,9 +76,8 @@ func TestAnyDoubtKeepsAHost(t *testing.T) {
 		{idle, said{none, refuse}, 3, false, "different states"},
 		{idle, said{none}, 2, false, "too few"},
 		{func(q *Inquest) { idle(q); q.Inventory.Vitals.Waits = false }, said{none, none}, 3, false, "only cut off"},
-		{trusting, said{none, none}, 3, true, "can reach it"},
-		{trusting, said{none, none}, 4, false, "too few"},
-		{trusting, said{none, hostapi.AgentAnswers}, 3, false, "still answers w1"},
+		{idle, said{none, none}, 4, false, "too few"},
+		{idle, said{none, hostapi.AgentAnswers}, 3, false, "its agent ran on"},
 	} {
 		q := busyHost()
 		c.host(q)

@@ -20,7 +20,7 @@ import (
 // The hosts of a held pause stand still for longer than an election takes. So a leader stores who holds the pause,
 // and the next one goes on with it. See journal/inherited-pauses.md.
 const (
-	// storeDelay keeps that write from delaying those for which a stop's first stack waits.
+	// storeDelay keeps that write, and the rounds that build the long lead, from delaying a stop's first stack.
 	storeDelay = 50 * time.Millisecond
 	// storePatience is how long a command waits for it.
 	storePatience = time.Second
@@ -69,14 +69,14 @@ func (c *Service) GuardPauses(ctx context.Context, isAlone bool) {
 	close(c.legacy.settled)
 	for ctx.Err() == nil {
 		seen := c.Floor.State()
+		if len(seen.Holds) > 0 {
+			notify.Sleep(ctx, storeDelay)
+		}
 		held := c.Floor.Legacy()
 		if slices.ContainsFunc(held.Holds, func(h floor.LegacyHold) bool { return c.Sessions.isLive(h.Holder) }) {
 			c.Clock.Attend(held.Pause)
 		} else {
 			c.Clock.Attend(0)
-		}
-		if len(held.Holds) > 0 {
-			notify.Sleep(ctx, storeDelay)
 		}
 		c.postLegacy()
 		c.awaitChange(ctx, seen, len(held.Holds) > 0)

@@ -32,7 +32,7 @@ type silence struct {
 
 func (r *Roster) silences() map[silence]bool {
 	all, orders := map[silence]bool{}, r.config.Orders.Get()
-	for _, clockID := range r.config.Clock.Status().Silent {
+	for _, clockID := range silentHosts(r.config.Clock.Status()) {
 		id := orders.HostWith(clockID)
 		if member, found := orders.Roster.ByID[id]; found {
 			all[silence{id, member, r.config.Hosts.Link(id)}] = true
@@ -62,6 +62,7 @@ func (r *Roster) dropGoneHosts(ctx context.Context) {
 				s.link.SetSilent(true)
 				inquiries.Go(func() { r.askPlatform(lasting, s) })
 				inquiries.Go(func() { r.askWitnesses(lasting, s) })
+				inquiries.Go(func() { r.dropWhenFenced(lasting, s) })
 			}
 		}
 	}
@@ -78,7 +79,7 @@ func (r *Roster) askPlatform(ctx context.Context, s silence) {
 	var lastAnswer string
 	for ctx.Err() == nil {
 		err := r.checkEnded(ctx, s)
-		if err == nil && r.drop(s, "--gone-check says that its boot has ended", true) {
+		if err == nil && r.drop(s, "--gone-check says that its boot has ended", hasEnded) {
 			return
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != lastAnswer {
@@ -94,15 +95,18 @@ func (r *Roster) askPlatform(ctx context.Context, s silence) {
 }
 
 func (r *Roster) askWitnesses(ctx context.Context, s silence) {
-	q := inquest.Inquest{Address: s.member.Address, TrustSilence: r.config.UnreachableIsGone}
+	q := inquest.Inquest{Address: s.member.Address}
 	switch {
 	case s.link != nil:
 		q.Machine = s.link.Site.Machine
 		defer s.link.SetDoubt("")
-	case !q.TrustSilence && r.lastWordOf(s.id, nil).at.IsZero():
+	case r.lastWordOf(s.id, nil).at.IsZero():
 		return
 	}
 	for notify.Sleep(ctx, inquestPause); ctx.Err() == nil; notify.Sleep(ctx, inquestPause) {
+		if _, isRaised := r.fences.find(s.id); isRaised {
+			continue
+		}
 		word := r.lastWordOf(s.id, s.link)
 		q.Inventory, q.Peers = word.inventory, word.peers
 		answering := r.answering()
@@ -110,12 +114,12 @@ func (r *Roster) askWitnesses(ctx context.Context, s silence) {
 		gone, why := q.Hold(ctx, r.witnesses(answering, word.at), len(r.config.Orders.Get().Roster.ByID))
 		switch {
 		case s.link == nil:
-			if gone && r.drop(s, why, false) {
+			if gone && r.drop(s, why, wasIdle) {
 				return
 			}
 		case !gone:
-			s.link.SetDoubt(why)
-		case r.failsToRejoin(ctx, s.link, q.Inventory.Serial) && r.drop(s, why, false):
+			s.link.SetDoubt(r.withFenceRefusal(why))
+		case r.failsToRejoin(ctx, s.link, q.Inventory.Serial) && r.drop(s, why, wasIdle):
 			return
 		}
 	}
@@ -143,7 +147,7 @@ func (r *Roster) failsToRejoin(ctx context.Context, link *hosts.Link, serial uin
 
 // answering returns the sessions of the hosts that are not silent.
 func (r *Roster) answering() []*hosts.Link {
-	silent := r.config.Clock.Status().Silent
+	silent := silentHosts(r.config.Clock.Status())
 	return slices.DeleteFunc(r.config.Hosts.Connected(), func(link *hosts.Link) bool { return slices.Contains(silent, hostapi.ClockID(link.ID)) })
 }
 
@@ -153,7 +157,7 @@ func (r *Roster) witnesses(links []*hosts.Link, lastHeard time.Time) (witnesses 
 		ask := func(ctx context.Context, request hostapi.WitnessRequest) (hostapi.Testimony, error) {
 			ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 			defer cancel()
-			if !lastHeard.IsZero() && (!request.AddressReused || !r.config.UnreachableIsGone) { // or else the witness would recall the other host's questions
+			if !lastHeard.IsZero() {
 				request.Unheard = time.Since(lastHeard)
 			}
 			return hostapi.Witness.Call(ctx, link.Client, request)
@@ -164,19 +168,30 @@ func (r *Roster) witnesses(links []*hosts.Link, lastHeard time.Time) (witnesses 
 	return witnesses
 }
 
-// drop removes a host, unless it has come back meanwhile. Unless it is certain to have ended, a pause that it missed must end first.
-func (r *Roster) drop(s silence, why string, hasEnded bool) bool {
+// The grounds on which a silent host is dropped.
+type grounds int
+
+const (
+	hasEnded grounds = iota
+	wasIdle          // or its processes have ended; a pause that it missed must end first
+	isFenced         // its services may still run
+)
+
+// drop removes a host, unless it has come back meanwhile.
+func (r *Roster) drop(s silence, why string, on grounds) bool {
 	r.naming.Lock()
 	defer r.naming.Unlock()
-	if !r.silences()[s] || !hasEnded && r.config.Clock.Status().Paused {
+	if !r.silences()[s] || on == wasIdle && r.config.Clock.Status().Paused {
 		return false
 	}
 	slog.Info("a host is gone, and leaves the fleet", "host", s.member.Name, "evidence", why)
 	r.noteLoss(s.member.Name)
-	if s.link != nil && (hasEnded || !r.config.UnreachableIsGone) { // that option takes silence for proof
+	if s.link != nil && on != isFenced {
 		r.config.Hosts.NoteIdle(s.link)
 	}
-	r.removeHost(s.id)
+	if r.removeHost(s.id); on != isFenced {
+		r.dropFence(s.id, why)
+	}
 	r.config.Audit("lull", "host gone", s.member.Name+": "+why)
 	return true
 }

@@ -59,9 +59,11 @@ func (r *Roster) Join(ctx context.Context, request hostapi.JoinRequest) (hostapi
 	}
 	link.SetRoster(orders.Roster)
 	go r.deliver(link, orders)
+	fences, _ := r.fences.listFor(link.ID)
+	go r.deliverFences(link, fences)
 	r.config.HostsChanged()
 	slog.Info("host joined", "host", link.Name, "address", address)
-	welcome := hostapi.Welcome{ID: link.ID, Name: link.Name, Key: r.config.Tickets.ClockKey(orders), Orders: orders.Orders, Version: orders.Version}
+	welcome := hostapi.Welcome{ID: link.ID, Name: link.Name, Key: r.config.Tickets.ClockKey(orders), Orders: orders.Orders, Version: orders.Version, Fences: fences}
 	welcome.Orders.Commit, welcome.LedSince = r.commit(), r.began.UnixNano()
 	return welcome, nil
 }
@@ -105,6 +107,7 @@ func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, addres
 	r.config.Recoveries.Awaited(r.config.Orders.Get(), r.config.Hosts) // so that users do not wait for a newcomer's session to begin
 	mayLack := r.mayLackHosts()
 	r.noteReturn(name, request)
+	r.fences.mu.Lock()
 	r.Change(func(orders *hostapi.Orders) {
 		link.Name, link.ID = name, hostID(orders.Roster, name)
 		switch {
@@ -120,7 +123,10 @@ func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, addres
 			orders.Roster = orders.Roster.With(link.ID, hostapi.Member{Name: name, Address: address, Boot: request.Boot, Protocol: request.Protocol})
 		}
 	})
-	if err != nil {
+	if err == nil {
+		err = r.takeBack(link)
+	}
+	if r.fences.mu.Unlock(); err != nil {
 		link.End()
 		return nil, err
 	}

@@ -35,8 +35,6 @@ type Config struct {
 	Unsure bool
 	// HasTicket says that the coordinator is meant to be one of several.
 	HasTicket bool
-	// UnreachableIsGone drops a host that nobody can reach, even if it had services.
-	UnreachableIsGone bool
 	// GoneCheck, if it is set, gives the platform's word on a silent host.
 	GoneCheck inquest.Check
 
@@ -75,7 +73,10 @@ type Clock interface {
 	Join(pacer.HostID, netip.AddrPort)
 	Forget(pacer.HostID)
 	SetKey(pacer.Key)
+	SetAside(_ pacer.HostID, hasCompany bool)
+	SetCompany(_ pacer.HostID, hasCompany bool)
 	Status() pacer.Status
+	Changed() <-chan struct{}
 }
 
 // Tickets decide which hosts may join.
@@ -98,11 +99,12 @@ type Caller struct {
 type Roster struct {
 	config    Config
 	began     time.Time
-	graceEnds time.Time      // of the wait for hosts that an old roster may lack, if it has none
-	idle      sync.Map       // of *idleRecord, by id
+	graceEnds time.Time // of the wait for hosts that an old roster may lack, if it has none
+	idle      sync.Map  // of *idleRecord, by id
+	fences    fences
 	refusals  rate.Sometimes // logs hosts of another protocol or fleet
 
-	// Lock order: naming, enrolling, and then those of the orders, the hosts and the clock, one at a time.
+	// Lock order: naming, the fences', enrolling, and then those of the orders, the hosts and the clock, one at a time.
 	// An edit of the orders may read the hosts.
 	naming    sync.Mutex // from taking a name until its session has begun
 	enrolling sync.Mutex // orders changes of the roster
@@ -126,6 +128,8 @@ func (r *Roster) Run(ctx context.Context) {
 	defer recovering.Wait()
 	recovering.Go(func() { r.recover(ctx) })
 	recovering.Go(func() { r.storeIdleHosts(ctx) })
+	recovering.Go(func() { r.keepFences(ctx) })
+	recovering.Go(func() { r.askPlatformOfFences(ctx) })
 	r.dropGoneHosts(ctx)
 }
 
@@ -163,6 +167,7 @@ func (r *Roster) change(edit func(*hostapi.Orders), also ...func(*store.Tx)) (be
 	for id, member := range before.Roster.ByID {
 		if _, stays := after.Roster.ByID[id]; !stays {
 			r.forgetIdleness(id)
+			r.post(func(tx *store.Tx) { footprints.Delete(tx, store.Key(uint64(id))) })
 			r.config.Clock.Forget(hostapi.ClockID(id))
 			r.config.Hosts.Remove(id)
 			r.config.Hits.Forget(member.Name)
@@ -210,6 +215,7 @@ func (r *Roster) Leave(ctx context.Context, request hostapi.LeaveRequest) (api.N
 	}
 	r.config.Hosts.NoteIdle(link)
 	r.removeHost(link.ID)
+	r.dropFence(link.ID, "it has left")
 	return api.None{}, nil
 }
 
@@ -224,6 +230,10 @@ func (r *Roster) Forget(ctx context.Context, request api.NameRequest) (api.None,
 		}
 		return api.None{}, err
 	}
+	if link := r.config.Hosts.Link(id); (link == nil || link.Absence() == 0) && r.forgetFences(ctx, request.Name) { // a new host may have the name
+		r.config.Audit(r.config.Caller(ctx).Name, "forget", request.Name)
+		return api.None{}, nil
+	}
 	if id == 0 {
 		var names []string
 		for _, member := range roster.ByID {
@@ -236,6 +246,7 @@ func (r *Roster) Forget(ctx context.Context, request api.NameRequest) (api.None,
 	}
 	r.noteLoss(request.Name)
 	r.removeHost(id)
+	r.forgetFences(ctx, request.Name)
 	r.config.Audit(r.config.Caller(ctx).Name, "forget", request.Name)
 	return api.None{}, nil
 }

@@ -48,6 +48,7 @@ type Service struct {
 	Costs    *costs.Meter
 	Windows  *windows.Service
 	Users    func() []string
+	Fences   func() []api.Fence
 
 	warned  sync.Map // users who were told what will notice a pause
 	outside outsiders
@@ -78,6 +79,7 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 		Users:     c.Users(),
 		Costs:     c.Costs.Costs(),
 		Jobs:      c.jobs(),
+		Fences:    c.Fences(),
 		Outside:   c.outside.list(time.Now(), c.hasPlatform()),
 	}
 	status.Gap, _ = store.Read(c.DB, restore.Gap) // the disk reports its own trouble
@@ -91,7 +93,7 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 	}
 	for id, member := range c.Orders.Get().Roster.ByID {
 		host := api.Host{Name: member.Name, Address: member.Address.String()}
-		host.Silent = !c.Hosts.IsConnected(id) || slices.Contains(clock.Silent, hostapi.ClockID(id))
+		host.Silent = !c.Hosts.IsConnected(id) || slices.Contains(slices.Concat(clock.Silent, clock.Away), hostapi.ClockID(id))
 		if link := c.Hosts.Link(id); link != nil {
 			host.AgentPID = link.PID
 			host.Disk = link.Disk()

@@ -17,7 +17,7 @@ import (
 )
 
 func hostCommands() []*cobra.Command {
-	return append([]*cobra.Command{upCommand(), restartCommand(), coordinatorCommand(), readerCommand(), agentCommand(), runCommand(), buildCommand(), doctorCommand(), toolexecCommand()}, hiddenCommands()...)
+	return append([]*cobra.Command{upCommand(), restartCommand(), coordinatorCommand(), readerCommand(), agentCommand(), runCommand(), buildCommand(), doctorCommand(), unfenceCommand(), toolexecCommand()}, hiddenCommands()...)
 }
 
 // inHome adapts a command that works in the home.
@@ -32,20 +32,20 @@ func inHome(run func(cmd *cobra.Command, h home.Home, args []string) error) func
 }
 
 type coordinatorOptions struct {
-	restore                     string
-	alone, recover, foundThree  bool
-	join                        string
-	listen, advertise           string
-	tlsCert, tlsKey             string
-	noReader, unreachableIsGone bool
-	goneCheck                   string
-	stepWallClock               bool
-	tightestTimeout, holdLimit  time.Duration
-	snapshotWait                time.Duration
-	idleLimit, maxLag           time.Duration
-	snapshotDisk                client.ByteSize
-	snapshotLife                time.Duration
-	heapLife                    time.Duration
+	restore                    string
+	alone, recover, foundThree bool
+	join                       string
+	listen, advertise          string
+	tlsCert, tlsKey            string
+	noReader                   bool
+	goneCheck                  string
+	stepWallClock              bool
+	tightestTimeout, holdLimit time.Duration
+	snapshotWait               time.Duration
+	idleLimit, maxLag          time.Duration
+	snapshotDisk               client.ByteSize
+	snapshotLife               time.Duration
+	heapLife                   time.Duration
 }
 
 func (o *coordinatorOptions) flags() *pflag.FlagSet {
@@ -61,7 +61,6 @@ func (o *coordinatorOptions) flags() *pflag.FlagSet {
 	flags.BoolVar(&o.stepWallClock, "step-wall-clock", false, "repay the lag of pauses seven times as fast, by small steps of the wall clock, which a program can notice")
 	flags.DurationVar(&o.holdLimit, "hold-limit", 0, "how long a pause lasts unless it is extended (default 15m)")
 	flags.DurationVar(&o.idleLimit, "idle-limit", 0, "how long a pause lasts while its user does nothing and others wait (default 2m)")
-	flags.BoolVar(&o.unreachableIsGone, "unreachable-is-gone", false, "drop a host that nobody can reach, even if it had services; one that was only cut off returns with its clock ahead")
 	flags.StringVar(&o.goneCheck, "gone-check", "", "run this `program` with a silent host's name, machine id and boot id; exit 0 says that this boot has ended")
 	flags.Var(&o.snapshotDisk, "snapshot-disk", "the most that all snapshots take, not counting their second copies; one user's take a quarter of that `size` (default: three quarters of what the hosts can hold, or 10GB)")
 	flags.DurationVar(&o.heapLife, "heap-life", 0, "how long a snapshot that nobody has read keeps more than its request's own pages (default 1h)")
@@ -89,7 +88,7 @@ func upCommand() *cobra.Command {
 	cmd.Flags().AddFlagSet(new(coordinatorOptions).flags())
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
-		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tls-cert", "tls-key", "tightest-timeout", "step-wall-clock", "hold-limit", "idle-limit", "max-lag", "snapshot-disk", "snapshot-life", "heap-life", "snapshot-wait", "unreachable-is-gone", "gone-check")}
+		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tls-cert", "tls-key", "tightest-timeout", "step-wall-clock", "hold-limit", "idle-limit", "max-lag", "snapshot-disk", "snapshot-life", "heap-life", "snapshot-wait", "gone-check")}
 		if len(args) > 0 {
 			config.Fleet = args[0]
 		}
@@ -162,6 +161,14 @@ type agentOptions struct {
 	users                         []int
 	snapshotMemory                client.ByteSize
 	disk                          client.ByteSize
+}
+
+func unfenceCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "unfence", Short: "Remove lull's firewall rules from this machine", Args: takes(0, 0),
+		Long: "Remove the rules with which agents on this machine have fenced off lost hosts.\nStop the agent first, since it would put them back. This needs root or CAP_NET_ADMIN.",
+		RunE: func(cmd *cobra.Command, _ []string) error { return runUnfence(cmd) },
+	}
 }
 
 func agentCommand() *cobra.Command {

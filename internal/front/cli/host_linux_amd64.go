@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lull.example/lull/internal/agent/fence"
 	"lull.example/lull/internal/agent/processes"
 	"lull.example/lull/internal/agent/watchdog"
 	"lull.example/lull/internal/api"
@@ -55,10 +56,23 @@ func runRestart(_ *cobra.Command, h home.Home, name string) (api.Restarted, erro
 	return up.Restart(h, name)
 }
 
+func runUnfence(cmd *cobra.Command) error {
+	count, err := fence.RemoveAll()
+	if err != nil {
+		return fmt.Errorf("cannot change this machine's nftables rules, which needs root or CAP_NET_ADMIN: %w", err)
+	}
+	if count == 0 {
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), "This machine has no fences.")
+	} else {
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), "This machine's fences are down.")
+	}
+	return err
+}
+
 func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error {
 	config := coordinator.Config{Home: h, Listen: o.listen, Advertise: o.advertise, TightestTimeout: o.tightestTimeout, SnapshotWait: o.snapshotWait, HoldLimit: o.holdLimit, StepWallClock: o.stepWallClock}
 	config.MaxLag = o.maxLag
-	config.UnreachableIsGone, config.Join, config.IdleLimit = o.unreachableIsGone, o.join, o.idleLimit
+	config.Join, config.IdleLimit = o.join, o.idleLimit
 	config.Restore, config.Alone, config.Recover, config.FoundThree = o.restore, o.alone, o.recover, o.foundThree
 	if o.goneCheck != "" {
 		check, err := inquest.Program(o.goneCheck)

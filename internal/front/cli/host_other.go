@@ -33,6 +33,8 @@ func hideTicket(cmd *cobra.Command, _ string) error { return unsupported(cmd) }
 
 func runAgent(cmd *cobra.Command, _ home.Home, _ agentOptions) error { return unsupported(cmd) }
 
+func runUnfence(cmd *cobra.Command) error { return unsupported(cmd) }
+
 func hiddenCommands() []*cobra.Command { return nil }
 
 func runOpen(cmd *cobra.Command, _ string, _ []string) error { return unsupported(cmd) }

@@ -109,6 +109,7 @@ func (p *Printer) Status(s api.Status, all bool) {
 	if len(silent) > 0 {
 		p.Warnf("Silent: %s", Some(silent, 8))
 	}
+	p.fences(s.Fences)
 	if len(s.Readers) == 0 {
 		p.Warnf("No reader is running, so nothing can be read; see the coordinator's log, or start one with `lull reader`.")
 	}
@@ -123,6 +124,23 @@ func (p *Printer) Status(s api.Status, all bool) {
 		p.processes(s.Processes)
 	} else {
 		p.groups(s.Processes)
+	}
+}
+
+func (p *Printer) fences(fences []api.Fence) {
+	var lost, back []string
+	for _, f := range slices.Backward(fences) {
+		if name := f.Host + " (" + f.Address + ")"; f.IsBack {
+			back = append(back, name)
+		} else {
+			lost = append(lost, name)
+		}
+	}
+	if len(lost) > 0 {
+		p.Warnf("Fenced off, since no host could reach them: %s. `lull forget` takes down the fence of one that has ended.", Some(lost, 4))
+	}
+	if len(back) > 0 {
+		p.Warnf("Back, and fenced off until their clocks have met the fleet's: %s", Some(back, 4))
 	}
 }
 

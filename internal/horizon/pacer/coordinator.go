@@ -94,6 +94,16 @@ func (c *Coordinator) Forget(id HostID) {
 	})
 }
 
+// SetAside goes on without a host that every other one has fenced.
+func (c *Coordinator) SetAside(id HostID, hasCompany bool) {
+	c.do(func() { c.core.SetAside(id, hasCompany) })
+}
+
+// SetCompany changes what SetAside said of a host.
+func (c *Coordinator) SetCompany(id HostID, hasCompany bool) {
+	c.do(func() { c.core.SetCompany(id, hasCompany) })
+}
+
 // Relearn makes it learn the clock from its hosts again, before it grants any more.
 func (c *Coordinator) Relearn() { c.do(c.core.Relearn) }
 

@@ -116,7 +116,7 @@ func (o outage) check(t *testing.T, s Script) {
 		}
 		w.After(struck+o.lasts, func() {
 			status := w.w.coordinator.core.Status()
-			hasRun := func(h *host) bool { return h.busy && (!h.frozen || w.w.judge.clocks[h.id-1] != held[h.id-1]) }
+			hasRun := func(h *host) bool { return h.isSeen() && (!h.frozen || w.w.judge.clocks[h.id-1] != held[h.id-1]) }
 			if !status.Paused || !status.Confirmed || status.Pause != 1 || slices.ContainsFunc(w.w.hosts, hasRun) {
 				t.Errorf("the pause has not lasted: %+v", status)
 			}

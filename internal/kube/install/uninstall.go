@@ -101,6 +101,12 @@ func disarm(ctx context.Context, fleet *rpc.Client) error {
 	if status.State == api.Paused {
 		_, statusErr = api.Continue.Call(ctx, fleet, api.ContinueRequest{Force: true})
 	}
+	for _, fence := range status.Fences { // their rules would outlast the agents
+		_, forgetErr := api.Forget.Call(ctx, fleet, api.NameRequest{Name: fence.Host})
+		if rpc.CodeOf(forgetErr) != rpc.NotFound { // several may have had that name
+			err = errors.Join(err, forgetErr)
+		}
+	}
 	for _, host := range status.Hosts {
 		if host.Silent {
 			err = errors.Join(err, fmt.Errorf("the agent of %s does not answer", host.Name))

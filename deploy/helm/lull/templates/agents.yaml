@@ -37,7 +37,7 @@ spec:
             - {{ include "lull.field" (list "NODE_IP" "status.hostIP") }}
           resources: {requests: {cpu: 100m, memory: 64Mi}}
           securityContext:
-            # To trace services; to read their seccomp filters; to keep their connections alive in a pause; to fork them quickly on a busy node.
+            # To trace services; to read their seccomp filters; to keep their connections alive in a pause, and fence a lost node; to fork them quickly on a busy node.
             capabilities: {add: [SYS_PTRACE, SYS_ADMIN, NET_ADMIN, SYS_NICE]}
             appArmorProfile: {type: Unconfined}
           volumeMounts: [{name: state, mountPath: /var/lib/lull}, {name: shared, mountPath: /dev/shm}]

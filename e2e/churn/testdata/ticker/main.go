@@ -1,6 +1,7 @@
 //go:build linux
 
 // Ticker calls a function twenty times a second, and listens on the address that it is given, if any.
+// Any further arguments are other tickers, with which it trades the time over TCP and UDP. It logs each surprise.
 package main
 
 import (
@@ -21,7 +22,13 @@ func main() {
 	if len(os.Args) > 1 {
 		go serve(os.Args[1])
 	}
+	if len(os.Args) > 2 {
+		talk(os.Args[1], os.Args[2:])
+	}
 	for range time.Tick(50 * time.Millisecond) {
+		if time.Now().UnixMilli() < now {
+			log.Print("surprise: the clock went back")
+		}
 		tick()
 	}
 }
