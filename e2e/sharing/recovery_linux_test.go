@@ -45,10 +45,17 @@ func TestCoordinatorRecovers(t *testing.T) {
 			<-c.send(1, "second", "")
 			awaitHits(c.Admin, 2)
 			stopped := c.send(0, "stop", "")
-			c.Admin.Wait()
+			hit := c.Admin.Wait()
 			c.Admin.Do("stack")
+			c.Admin.Do("pause") // which returns once the hold is stored
 
-			c.Coordinator.Crash()
+			if c.Coordinator.Crash(); disk != "own" { // another leads, and the stop goes on
+				c.awaitStatus("another leads", func(api.Status) bool { return true })
+				if state := stateOf(c.Admin); state.Hit == nil || state.Hit.ID != hit.ID {
+					t.Fatalf("after the failover, the state is %+v", state)
+				}
+				c.Admin.Do("continue")
+			}
 			if got := <-stopped; got != "stop" {
 				t.Fatalf("the stopped request got %q", got)
 			}

@@ -1,7 +1,6 @@
 package snapshots
 
 import (
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -12,7 +11,7 @@ import (
 )
 
 // Each 3 MiB of the router's copy take a round trip to leave its host, so the copy takes over 7 s, and never stalls.
-func TestALeaderThatIsShutDownKeepsAStopThatIsSlowToStore(t *testing.T) {
+func TestAStopThatOutlivesItsLeaderCanBeKeptOverASlowLink(t *testing.T) {
 	t.Parallel()
 	a := startAtlas(t, fleettest.Config{Coordinators: 3, Proxies: true}, 200)
 	u := a.Admin
@@ -20,17 +19,19 @@ func TestALeaderThatIsShutDownKeepsAStopThatIsSlowToStore(t *testing.T) {
 	answer := a.ask(7)
 	hit := u.Wait()
 	u.Do("stack")
-	a.Network.Set("h2", fleettest.Conditions{Delay: 60 * time.Millisecond})
 	rig.Check(t, a.Coordinator.Signal(syscall.SIGTERM))
-	answer()
 	a.Coordinator.Wait()
-	a.Network.Heal()
-	var notice string
-	rig.Until(t, "the next leader says what became of the stop", func() bool {
-		status, _ := fleettest.Ask[api.Status](t.Context(), u.Client, "status") // it fails until another leads
-		notice = status.Notice
-		return strings.Contains(notice, "shut down") && len(status.Readers) > 0
+	var status api.Status
+	rig.Until(t, "another leads", func() bool {
+		status, _ = fleettest.Ask[api.Status](t.Context(), u.Client, "status") // it fails until then
+		return len(status.Readers) > 0
 	})
-	has(t, notice, "its stop was kept", hit.ID)
+	if status.Hit == nil || status.Hit.ID != hit.ID {
+		t.Fatalf("the stop has ended: %s", status.Notice)
+	}
+	a.Network.Set("h2", fleettest.Conditions{Delay: 60 * time.Millisecond})
+	u.Do("continue", "--keep")
+	answer()
+	a.Network.Heal()
 	equal(t, "a far value", u.Print("main.ballast[150][70000]", "--hit", hit.ID), "151")
 }
