@@ -66,7 +66,7 @@ func (a *hitService) visitQuiet(m *members.Member, hits []members.TakenHit, busy
 	for i := range hits {
 		hit := &hits[i]
 		isHeld = isHeld || hit.Outcome == trap.Held
-		if hit.IsAhead = !busy[hit.Breakpoint] && a.mayGoAhead(hit.Hit, counts[hit.Breakpoint]); hit.IsAhead {
+		if hit.IsAhead = hit.Closed == nil && !busy[hit.Breakpoint] && a.mayGoAhead(hit.Hit, counts[hit.Breakpoint]); hit.IsAhead {
 			a.dispatch(m, hit, &visits)
 		}
 	}

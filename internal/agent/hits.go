@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/lend"
@@ -37,6 +38,7 @@ type hitService struct {
 	replyHolds  delay.Holds[heldReply]
 	lastCount   atomic.Uint64 // how many that ring had
 	lacks       lacks
+	batches     batches
 	ahead       ahead
 	senders     senderCopies
 	retained    retained
@@ -49,6 +51,10 @@ type hitService struct {
 // dispatch starts on a hit. It must not wait, since all rings wait for it. A visit that may wait joins a group.
 func (a *hitService) dispatch(m *members.Member, taken *members.TakenHit, visits *sync.WaitGroup) {
 	hit := taken.Hit
+	if taken.Closed != nil {
+		a.dispatchBatch(m, taken.Closed)
+		return
+	}
 	if hit.Breakpoint == members.PluginTrap {
 		loading := a.parked.Add(m, hit)
 		loading.AfterRelease(func() { a.settle(m, hit) })
@@ -81,7 +87,7 @@ func (a *hitService) dispatch(m *members.Member, taken *members.TakenHit, visits
 		taken.Counting.End(nil)
 		return
 	}
-	if hit.Real < a.began && !m.Traps.IsParked(hit) && a.retainAgain(&parked.Thread{Member: m, Hit: hit}) {
+	if hit.Real < a.began && !m.Traps.IsParked(hit) && a.retainAgain(&place{Thread: &parked.Thread{Member: m, Hit: hit}, id: hitID(m, hit)}) {
 		m.Traps.Release(hit) // which frees its copy
 		taken.Counting.End(nil)
 		return
@@ -100,11 +106,8 @@ func (a *hitService) dispatch(m *members.Member, taken *members.TakenHit, visits
 	v.missed = v.whyMissed()
 	v.glance, v.whyNoGlance = a.admitGlance(v)
 	isSnapshot := v.glance != nil || intent.Keeps() && hit.Outcome == trap.Held // which has limits of its own
-	if hit.Marks&trap.Faulted == 0 && !isSnapshot {
-		seat := governor.Seat{PID: m.PID, Number: hit.Seat(), TurnedAway: hit.Outcome == trap.Overloaded}
-		if a.governor.Passed(v.account(), seat, v.age()) {
-			m.Traps.ForgiveBacklog(hit.Breakpoint)
-		}
+	if hit.Marks&trap.Faulted == 0 && !isSnapshot && hit.Note == 0 {
+		a.notePassed(m, hit, &intent)
 	}
 	plan := m.PlanOf(id, intent)
 	if plan != nil && !hit.Outcome.Parks() {
@@ -119,10 +122,18 @@ func (a *hitService) dispatch(m *members.Member, taken *members.TakenHit, visits
 	})
 }
 
+// notePassed tells the governor of a pass that wanted a copy.
+func (a *hitService) notePassed(m *members.Member, hit trap.Hit, intent *hostapi.Intent) {
+	seat := governor.Seat{PID: m.PID, Number: hit.Seat(), TurnedAway: hit.Outcome == trap.Overloaded}
+	if a.governor.Passed(accountOf(hit, intent), seat, time.Duration(a.page.Real()-hit.Real)) {
+		m.Traps.ForgiveBacklog(hit.Breakpoint)
+	}
+}
+
 // flushHits waits until the coordinator has every hit so far of some breakpoints.
 func (a *hitService) flushHits(ctx context.Context, match func(breakpoint int) bool) {
 	disarmed := slices.DeleteFunc(a.orders.LongCleared(), a.isArmed)
-	a.scanRings()
+	a.scan(true)
 	a.countLastFaults(func(id int) bool { return match(id) || slices.Contains(disarmed, id) })
 	a.listRuns(true)
 	waiting := a.waitingPasses()

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -40,6 +41,9 @@ type place struct {
 	id    string
 	waits func() bool // whether it still lacks a reader or a number; nil if it never did
 	write losses.Span // that took it to the host's log, if any has
+
+	// batch, if the pass is the first of one, counts its hits by breakpoint.
+	batch map[int]int
 
 	isStored   bool
 	wasOffered bool // for its number
@@ -89,13 +93,12 @@ func (a *hitService) giveUpPlaces(ids []string) {
 }
 
 // retainAgain takes up a pass that an earlier agent stored, and reports false if this disk lacks it.
-func (a *hitService) retainAgain(t *parked.Thread) bool {
-	key := keyOf(t.Member, t.Hit)
+func (a *hitService) retainAgain(p *place) bool {
+	key := keyOf(p.Member, p.Hit)
 	if a.losses.HasDeparted(key) {
-		a.settle(t.Member, t.Hit)
+		a.settle(p.Member, p.Hit)
 		return true
 	}
-	p := &place{Thread: t, id: key.ID()}
 	switch state, write := a.findOnDisk(key); state {
 	case passlog.Waiting:
 		p.waits = func() bool { return a.waitsOnDisk(p.id) }
@@ -199,7 +202,7 @@ func (a *hitService) freePlaces() {
 		switch {
 		case m.Exited.Load() && exited > mostExited:
 			giveUp = len(places)
-		case m.Ring.Open() >= mostUnacknowledged:
+		case m.Ring.HeldUp() >= mostUnacknowledged:
 			giveUp = sortOutOldest(places, m.Traps.Head())
 		}
 		r.byMember[m] = a.free(places, giveUp)
@@ -245,9 +248,14 @@ func (a *hitService) free(places []*place, atLeast int) []*place {
 			continue
 		}
 		departure.Incarnation, departure.Places = p.Member.Incarnation, append(departure.Places, p.Seq)
-		departure.Unsent = append(departure.Unsent, losses.UnsentHit{Breakpoint: int(p.Breakpoint), Write: p.write})
+		if p.batch == nil {
+			departure.Unsent = append(departure.Unsent, losses.UnsentHit{Breakpoint: int(p.Breakpoint), Write: p.write})
+		}
+		for breakpoint, hits := range p.batch {
+			departure.Batched = append(departure.Batched, losses.UnsentHits{UnsentHit: losses.UnsentHit{Breakpoint: breakpoint, Write: p.write}, Count: hits})
+		}
 		if p.Real < a.began {
-			departure.Inherited = append(departure.Inherited, int(p.Breakpoint))
+			departure.Inherited = slices.AppendSeq(append(departure.Inherited, int(p.Breakpoint)), maps.Keys(p.batch))
 		}
 	}
 	a.logDeparted(waited)

@@ -5,7 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 )
 
@@ -23,7 +26,7 @@ func (a *hitService) watchRings() error {
 		if a.ctx.Err() != nil {
 			return nil
 		}
-		conditional := a.scanRings()
+		conditional, isGathering := a.scan(false)
 		if _, held := a.page.Now(); held {
 			a.pauses.Scanned(uint32(mark))
 		}
@@ -31,7 +34,7 @@ func (a *hitService) watchRings() error {
 		if conditional {
 			wait = faultScan
 		}
-		if began-a.lastHits.Load() < int64(2*trap.HushTime) { // twice, for a thread that was slow to write its hit
+		if isGathering || began-a.lastHits.Load() < int64(2*trap.HushTime) { // twice, for a thread that was slow to write its hit
 			wait = trap.HushTime
 			if a.lastCount.Load() > manyHits {
 				wait /= 4
@@ -41,23 +44,32 @@ func (a *hitService) watchRings() error {
 	}
 }
 
-// scanRings reports whether some member has a breakpoint with a condition.
-func (a *hitService) scanRings() (conditional bool) {
+// scanRings takes every hit so far from the rings.
+func (a *hitService) scanRings() { a.scan(false) }
+
+// scan reports whether some member has a breakpoint with a condition, and whether some batch is still open.
+func (a *hitService) scan(closesBatches bool) (conditional, isGathering bool) {
 	if a.lacksOrders.Load() {
-		return false
+		return false, false
 	}
 	a.scanning.Lock()
 	defer a.scanning.Unlock()
 	began := a.page.Real()
 	a.freePlaces()
+	if a.batches.intents = map[edition]*hostapi.Intent{}; a.batches.alone == nil {
+		a.batches.alone = rate.NewLimiter(alonePerSecond, aloneBurst)
+	}
 	all := a.members.All()
 	haveExited, newest := make([]bool, len(all)), make([][]members.TakenHit, len(all))
 	for i, m := range all { // all rings first, since a count orders their passes by time
 		haveExited[i] = m.Exited.Load() // read first: if so, the ring has its last hit
-		if m.Traps != nil && m.Traps.Head() > m.Ring.Taken || len(m.Ring.Later) > 0 {
+		if m.Traps != nil && m.Traps.Head() > m.Ring.Taken() || len(m.Ring.Later) > 0 {
 			a.hush(m)
-			a.lastCount.Store(m.Traps.Head() - m.Ring.Taken)
+			a.lastCount.Store(m.Traps.Head() - m.Ring.Taken())
 			newest[i] = a.takeNew(m)
+		}
+		if m.Ring.Batch != nil && (closesBatches || haveExited[i] || a.isDue(m, began)) {
+			newest[i] = a.closeBatch(m, newest[i])
 		}
 	}
 	if a.counts.Pending.Scanned(began) {
@@ -77,7 +89,7 @@ func (a *hitService) scanRings() (conditional bool) {
 		}
 	}
 	a.adopting.Do(func() { go a.adoptWaiting(a.orders.Get().Fleet) })
-	return conditional
+	return conditional, a.batches.open > 0
 }
 
 // visitAll dispatches a ring's newest hits, after those that the last scan has left.
@@ -109,13 +121,17 @@ func (a *hitService) visitAll(m *members.Member, newest []members.TakenHit) {
 	}
 }
 
-func (a *hitService) takeNew(m *members.Member) []members.TakenHit {
-	hits := m.Traps.Hits(m.Ring.Taken)
-	taken := make([]members.TakenHit, len(hits))
-	for i, hit := range hits {
-		m.Ring.Take(hit.Seq)
-		taken[i].Hit = hit
-		a.noteTurn(&taken[i])
+func (a *hitService) takeNew(m *members.Member) (taken []members.TakenHit) {
+	hits := m.Traps.Hits(m.Ring.Taken())
+	if len(hits) == 0 {
+		return nil
+	}
+	clear(a.batches.intents) // a hit may be of a breakpoint that was set or changed during this scan
+	for _, hit := range hits {
+		taken = a.take(m, hit, taken)
+	}
+	if through := m.Ring.Skip(hits[len(hits)-1].Seq); through != 0 {
+		m.Traps.Ack(through)
 	}
 	return taken
 }

@@ -28,7 +28,7 @@ func (v *visit) yieldWhileSlow(forWhat string) (done func()) {
 		defer mu.Unlock()
 		switch {
 		case timer == nil:
-		case v.Member.Ring.Open() >= mostUnacknowledged && !v.Member.Traps.IsParked(v.Hit) && v.hits.outbox.StandIn(standIn) == nil:
+		case v.Member.Ring.HeldUp() >= mostUnacknowledged && !v.Member.Traps.IsParked(v.Hit) && v.hits.outbox.StandIn(standIn) == nil:
 			v.hits.settle(v.Member, v.Hit)
 		default:
 			timer.Reset(slowPeriod)

@@ -26,6 +26,7 @@ import (
 )
 
 const (
+	processGone   = "its process had gone"
 	tooMany       = "hits came too fast for the CPU and the delay that can be spared; narrow the breakpoint with --if or --mine"
 	tooManyToTest = "they came too fast for a reader, and the passes that followed while the breakpoint was suspended were not seen"
 )
@@ -80,7 +81,7 @@ func (v *visit) begin(plan *hostapi.Plan) {
 	v.test = v.intent.Condition                                                        // with no plan, there is no telling how much of it the process has tested
 	if plan != nil && !plan.AgentTests {
 		v.test = ""
-		v.mayBeRationed = !v.intent.Selects() && !v.intent.Counts() && !v.intent.Stops() && !v.intent.Keeps()
+		v.mayBeRationed = !v.intent.Selects() && !v.intent.Counts() && !v.intent.Stops() && !v.intent.Keeps() && v.Note == 0
 	}
 	if v.mayBeRationed {
 		v.hits.governor.Demand(v.account())
@@ -99,7 +100,12 @@ func (v *visit) begin(plan *hostapi.Plan) {
 		Holds: v.Outcome == trap.Held || v.glance != nil, Untested: v.test != "", Counts: v.intent.Counts(),
 		Selects: v.intent.Selects() && v.Marks&trap.Own == 0, Handles: v.Marks&trap.InHandler != 0, Vouched: v.Marks&trap.InContext != 0,
 	})
-	if why := v.whyUnreadable(plan); why != "" {
+	if v.Note != 0 {
+		v.state.Captured(pass.Yes, false)
+		if err := v.readNote(); err != nil {
+			v.state.Unreadable(err.Error())
+		}
+	} else if why := v.whyUnreadable(plan); why != "" {
 		v.state.Unreadable(why)
 	} else if v.whyNoGlance != "" {
 		v.state.Refused(v.whyNoGlance)
@@ -113,24 +119,34 @@ func (v *visit) begin(plan *hostapi.Plan) {
 func (v *visit) whyUnreadable(plan *hostapi.Plan) string {
 	switch {
 	case v.Member.Local == nil, plan == nil && v.test != "":
-		return "its process had gone"
+		return processGone
 	case v.test != "" && !v.hits.arming.MayTest(int(v.Breakpoint), v.intent.Revision, v.Outcome == trap.Held, v.age()):
 		return tooManyToTest
-	case v.Outcome == trap.RateLimited:
-		return tooMany
-	case v.Outcome == trap.Forked:
-		return "it was in a child that its process forked"
 	case !v.Outcome.Parks():
-		return "its process was being delayed too much by other hits"
+		return whyNotParked(v.Member, v.Outcome)
 	}
 	return ""
+}
+
+func whyNotParked(m *members.Member, outcome trap.Outcome) string {
+	switch {
+	case m.Local == nil:
+		return processGone
+	case outcome == trap.RateLimited:
+		return tooMany
+	case outcome == trap.Forked:
+		return "it was in a child that its process forked"
+	}
+	return "its process was being delayed too much by other hits"
 }
 
 func (v *visit) age() time.Duration { return time.Duration(v.hits.page.Real() - v.Real) }
 
 // account is what the governor charges for the pass.
-func (v *visit) account() governor.Key {
-	return governor.Key{Breakpoint: int(v.Breakpoint), Revision: v.intent.Revision, Owner: v.intent.Owner, Logs: v.intent.Log != ""}
+func (v *visit) account() governor.Key { return accountOf(v.Hit, &v.intent) }
+
+func accountOf(hit trap.Hit, intent *hostapi.Intent) governor.Key {
+	return governor.Key{Breakpoint: int(hit.Breakpoint), Revision: intent.Revision, Owner: intent.Owner, Logs: intent.Log != ""}
 }
 
 // run goes on until the pass ends, or waits for a reader.

@@ -36,6 +36,7 @@ import (
 	"lull.example/lull/internal/coordinator/steps"
 	"lull.example/lull/internal/coordinator/taking"
 	"lull.example/lull/internal/coordinator/windows"
+	"lull.example/lull/internal/segment"
 )
 
 // A coordinator is its parts, each of which guards its own state. A lock is held across a call to another part only in these orders:
@@ -143,7 +144,9 @@ func (c *coordinator) wire() {
 	}
 	c.importer = &restore.AuditImporter{Audit: c.audit, Tickets: c.tickets, IsSafe: c.hasThree}
 	c.saving = &restore.Backups{Ctx: c.ctx, Home: c.member.config.Home, DB: c.db, Key: c.member.issuer.KeyFile(), Audit: c.audit, Mend: c.blobs.Mend}
-	c.saving.Segments = c.segments
+	c.saving.Segments, c.hits.Segments = c.segments, c.segments
+	c.segments.Keep(segment.Hits, c.hits.NeededSegments)
+	c.segments.Keep(segment.Floods, c.hits.NeededSegments)
 	c.saving.AwaitStoring = c.taking.AwaitStoring
 	c.saving.LacksFiles = func() bool { return c.blobs.Lacks("") }
 	c.metrics = status.NewMetrics(c.status)

@@ -31,8 +31,10 @@ func (a Added) Alike() iter.Seq2[*Record, int] {
 		for i := range a {
 			bundle := a[i].Bundle
 			if bundle == nil {
-				if !yield(&a[i].Record, 1) {
-					return
+				for record, hits := range a[i].Record.Each() {
+					if !yield(record, hits) {
+						return
+					}
 				}
 				continue
 			}

@@ -15,7 +15,7 @@ import (
 func BenchmarkAdd(b *testing.B) {
 	db := must.Get(store.Open(filepath.Join(b.TempDir(), "db"), store.Migration{}))
 	defer db.Close()
-	log, n := Log{Limits{200_000, 1 << 20}, NewRun()}, 0
+	log, n := Log{Limits{Hits: 200_000, StackBytes: 1 << 20}, NewRun()}, 0
 	var batch []Record
 	for b.Loop() {
 		n++

@@ -52,7 +52,7 @@ func splitID(id string) (stem string, number uint64, ok bool) {
 
 func mayBundle(r *Record) bool {
 	isSmall := r.Kind == api.HitCapture && r.Skipped || r.Kind == api.HitLog && len(r.Message) <= bundledMessageBytes
-	return isSmall && len(r.Stack) == 0 && r.Judgement == Judgement{} &&
+	return isSmall && r.Batch == nil && len(r.Stack) == 0 && r.Judgement == Judgement{} &&
 		r.Time.Location() == time.UTC && time.Unix(0, r.Time.UnixNano()).Equal(r.Time)
 }
 

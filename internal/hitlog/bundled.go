@@ -19,7 +19,7 @@ type span struct {
 }
 
 func spanOf(index uint64, e entry) *span {
-	s := &span{entry: e, first: index, last: index}
+	s := &span{entry: e, first: index + 1 - e.places(), last: index}
 	if e.Bundle != nil {
 		members, places := e.Bundle.members()
 		s.members, s.first = members, index+1-places

@@ -26,6 +26,8 @@ type Filter struct {
 	// These have no index, so a search by them alone reads every entry.
 	Group, Process string
 	Kind           api.HitKind
+	// Blocks gives the hits of batches. If it is nil, those are left out.
+	Blocks Blocks
 }
 
 func (f Filter) matchesUnindexed(hit *api.Hit) bool {
@@ -35,9 +37,18 @@ func (f Filter) matchesUnindexed(hit *api.Hit) bool {
 
 func ownerTerm(owner string) string { return "o" + owner }
 
+func breakpointTerm(breakpoint int) string { return "b" + strconv.Itoa(breakpoint) }
+
+func (r *Record) terms() []string {
+	if r.Batch != nil {
+		return r.Batch.terms()
+	}
+	return termsOf(&r.Hit)
+}
+
 // termsOf returns the terms under which a hit is indexed.
 func termsOf(hit *api.Hit) []string {
-	terms := []string{"b" + strconv.Itoa(hit.Breakpoint), ownerTerm(hit.Owner)}
+	terms := []string{breakpointTerm(hit.Breakpoint), ownerTerm(hit.Owner)}
 	if hit.Trace != "" {
 		return slices.Insert(terms, 0, "t"+hit.Trace)
 	}
@@ -63,7 +74,13 @@ func (f Filter) walk(tx *store.Tx, from uint64, backward bool) iter.Seq2[uint64,
 	}
 	return func(yield func(uint64, *api.Hit) bool) {
 		rarest := terms[:min(1, len(terms))]
-		for s := range spans(tx, rarest, from, backward) {
+		for s := range spans(tx, f.searched(rarest), from, backward) {
+			if s.Batch != nil {
+				if !f.walkBatch(s, from, backward, yield) {
+					return
+				}
+				continue
+			}
 			for index := range s.indexesWith(rarest, backward) { // the others only share a bundle with those
 				if index == from || index < from != backward {
 					continue
@@ -78,27 +95,42 @@ func (f Filter) walk(tx *store.Tx, from uint64, backward bool) iter.Seq2[uint64,
 	}
 }
 
+// searched returns the terms of which an entry must have one. Only its blocks say which trace ids a batch has.
+func (f Filter) searched(rarest []string) []string {
+	if f.Trace != "" {
+		return []string{rarest[0], tracedBatches}
+	}
+	return rarest
+}
+
 func hasTerms(hit *api.Hit, terms []string) bool {
 	return !slices.ContainsFunc(terms, func(term string) bool { return !slices.Contains(termsOf(hit), term) })
 }
 
-// spans returns the entries that have hits on one side of an index. If there are terms, it returns those with the first.
+// spans returns the entries that have hits on one side of an index. If there are terms, it returns those that have any.
 func spans(tx *store.Tx, terms []string, from uint64, backward bool) iter.Seq[*span] {
 	all, posted := entries.After, postings.After
 	if backward {
 		all, posted = entries.Before, postings.Before
-		from = max(from, first(entries.After(tx, from-1))+1) // that entry may be a bundle that begins earlier
+		from = max(from, first(entries.After(tx, from-1))+1) // that entry may be a batch that begins earlier
 	}
 	return func(yield func(*span) bool) {
+		from := from
 		if len(terms) == 0 {
 			all(tx, from)(func(index uint64, e entry) bool { return yield(spanOf(index, e)) })
 			return
 		}
-		for index := range posted(tx, terms[0], from) {
-			e, _ := entries.Get(tx, index)
-			if !yield(spanOf(index, e)) {
+		for {
+			var nearest uint64
+			for _, term := range terms {
+				if index := first(posted(tx, term, from)); index != 0 && (nearest == 0 || index < nearest != backward) {
+					nearest = index
+				}
+			}
+			if e, found := entries.Get(tx, nearest); !found || !yield(spanOf(nearest, e)) {
 				return
 			}
+			from = nearest
 		}
 	}
 }

@@ -32,6 +32,7 @@ func (r Run) on(host string) string { return host + "/" + strconv.FormatUint(uin
 type Limits struct {
 	Hits       int
 	StackBytes int
+	BatchBytes int // zero is no limit
 }
 
 // A Log is a daemon's handle on its log. Each method takes the name of a host,
@@ -84,7 +85,7 @@ func (l *Log) LastWrite(tx *store.Tx, host string) Stamp {
 // Reset empties the log, and goes on as another run.
 func (l *Log) Reset(tx *store.Tx, run Run) {
 	l.Run = run
-	for _, table := range []interface{ Drop(*store.Tx) }{entries, indexes, blocks, stacks, postings, writes, versions, usages, needs, Tallies} {
+	for _, table := range []interface{ Drop(*store.Tx) }{entries, indexes, batchIndexes, segmentUses, blocks, stacks, postings, writes, versions, usages, needs, Tallies} {
 		table.Drop(tx)
 	}
 }
@@ -183,9 +184,12 @@ func (c *change) put(record Record, host string, at, origin Stamp) (isBest bool)
 		c.unbundle(s)
 		best = s.at(index)
 	} else {
-		c.last++
+		c.last += record.places()
 		index, c.added = c.last, append(c.added, Item{Record: record})
 		indexes.Put(c.tx, record.ID, index)
+		if record.Batch != nil {
+			batchIndexes.Put(c.tx, stemOf(record.ID), record.Batch.Last, index)
+		}
 	}
 	if known {
 		best.Origin = cmp.Or(best.Origin, best.Writes[0].Stamp)
@@ -218,12 +222,14 @@ func (c *change) put(record Record, host string, at, origin Stamp) (isBest bool)
 
 // tally counts a record once more, or once less.
 func (c *change) tally(record *Record, times int) {
-	breakpoint := record.Breakpoint
-	if c.tallies[breakpoint] == nil {
-		tally, _ := Tallies.Get(c.tx, uint64(breakpoint))
-		c.tallies[breakpoint] = &tally
+	for record, hits := range record.Each() {
+		breakpoint := record.Breakpoint
+		if c.tallies[breakpoint] == nil {
+			tally, _ := Tallies.Get(c.tx, uint64(breakpoint))
+			c.tallies[breakpoint] = &tally
+		}
+		c.tallies[breakpoint].add(record, times*hits)
 	}
-	c.tallies[breakpoint].add(record, times)
 }
 
 func (c *change) finish() Added {

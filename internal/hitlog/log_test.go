@@ -12,7 +12,7 @@ import (
 	"lull.example/lull/internal/base/store"
 )
 
-var roomy = Limits{1 << 20, 1 << 30}
+var roomy = Limits{Hits: 1 << 20, StackBytes: 1 << 30}
 
 // add writes hits whose owner is the first letter of their id, and whose breakpoint follows from that.
 func add(tx *store.Tx, limits Limits, stackBytes int, ids ...string) {
@@ -77,7 +77,7 @@ func TestDroppedHitsDoNotComeBack(t *testing.T) {
 	agent, coordinator := store.Memory{}.Tx(), store.Memory{}.Tx()
 	add(agent, roomy, 0, series("a", 5)...)
 	for range 3 {
-		(&Log{Limits{2, 0}, 2}).Take(coordinator, "h", Offer(agent, "", new(Offer(coordinator, "h", nil))))
+		(&Log{Limits{Hits: 2, StackBytes: 0}, 2}).Take(coordinator, "h", Offer(agent, "", new(Offer(coordinator, "h", nil))))
 	}
 	expectPage(t, Filter{}.Page(coordinator, api.Cursor{}), "a4 a5")
 	if tally, _ := Tallies.Get(coordinator, 1); tally.Hits != 5 {
@@ -89,7 +89,7 @@ func TestCursorFromAnotherDiskStartsAgain(t *testing.T) {
 	lost, rebuilt := store.Memory{}.Tx(), store.Memory{}.Tx()
 	add(lost, roomy, 0, "a1", "b1")
 	cursor := expectPage(t, Filter{}.Page(lost, api.Cursor{}), "a1 b1").Next
-	add(lost, Limits{2, 0}, 0, "b2")
+	add(lost, Limits{Hits: 2, StackBytes: 0}, 0, "b2")
 	if expectPage(t, Filter{}.Page(lost, cursor), "b2").Restarted {
 		t.Error("a dropped hit was taken for another disk")
 	}

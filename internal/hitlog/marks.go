@@ -24,6 +24,9 @@ func Mark(tx *store.Tx, list *api.HitList, request api.HitsRequest) {
 	ids := idsIn(tx)
 	for _, hit := range list.Hits {
 		index := ids.indexOf(hit.ID)
+		if index == 0 {
+			index = batchAround(tx, hit.ID)
+		}
 		if !s.has(index) {
 			s = spanAt(tx, index)
 		}

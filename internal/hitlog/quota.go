@@ -13,6 +13,8 @@ type usage struct {
 	Hits   int    `json:"hits"`
 	Stacks int    `json:"stacks"`
 	Bytes  int    `json:"bytes"`
+	// BatchBytes is the weight of the owner's shares of batches.
+	BatchBytes int `json:"batch_bytes,omitempty"`
 	// Unread is how many of the hits a limit left unread.
 	Unread int `json:"unread,omitempty"`
 	// Thinned is an index up to which no entry has any of those.
@@ -24,6 +26,10 @@ func (u *usage) isFlooded() bool { return u.Unread > u.Hits/2 }
 
 // countHits counts so many more hits that are like a record, or fewer.
 func (c *change) countHits(record *Record, hits int) {
+	if record.Batch != nil {
+		c.countBatch(record.Batch, hits)
+		return
+	}
 	used := c.usageOf(record.Owner)
 	used.Hits += hits
 	used.Unread = max(0, used.Unread+hits*count(record.isUnread())) // an older release did not count them
@@ -38,7 +44,7 @@ func (c *change) usageOf(owner string) *usage {
 
 // link stores and counts all that goes with an entry.
 func (c *change) link(index uint64, e *entry, stack []byte) {
-	for _, term := range termsOf(&e.Hit) {
+	for _, term := range e.terms() {
 		postings.Put(c.tx, term, index, nil)
 	}
 	c.countHits(&e.Record, +1)
@@ -49,7 +55,7 @@ func (c *change) link(index uint64, e *entry, stack []byte) {
 }
 
 func (c *change) unlink(index uint64, e *entry) {
-	for _, term := range termsOf(&e.Hit) {
+	for _, term := range e.terms() {
 		postings.Delete(c.tx, term, index)
 	}
 	c.countHits(&e.Record, -1)
@@ -98,6 +104,13 @@ func (c *change) enforceLimits() {
 		excess -= c.dropOldest(index, largest.Owner, excess)
 	}
 	clear(dropped)
+	for c.BatchBytes > 0 && sum(func(u *usage) int { return u.BatchBytes }) > c.BatchBytes {
+		largest := slices.MaxFunc(owners, func(a, b *usage) int { return cmp.Compare(a.BatchBytes, b.BatchBytes) })
+		index := first(postings.After(c.tx, batchesOf(largest.Owner), dropped[largest.Owner]))
+		dropped[largest.Owner] = index
+		c.dropOldest(index, largest.Owner, 1)
+	}
+	clear(dropped)
 	for sum(func(u *usage) int { return u.Bytes }) > c.StackBytes {
 		oldest := func(u *usage) uint64 { return first(stacks.After(c.tx, u.Owner, dropped[u.Owner])) }
 		// An owner's only stack may be new and larger than their share, so those go last, by age.
@@ -116,6 +129,10 @@ func (c *change) enforceLimits() {
 // dropOldest drops up to so many of an owner's hits from an entry, and returns how many.
 func (c *change) dropOldest(index uint64, owner string, most int) int {
 	e, _ := entries.Get(c.tx, index)
+	if e.Batch != nil {
+		c.dropShare(index, e, owner)
+		return 1
+	}
 	if e.Bundle == nil {
 		c.drop(index, e)
 		return 1
@@ -203,7 +220,12 @@ func (c *change) noteDropped(e entry) {
 	for i, w := range e.Writes {
 		stamps[i] = w.Stamp
 	}
-	c.dropped(&e.Record, stamps)
+	for record, hits := range e.Each() {
+		if e.Batch != nil {
+			record.Passes = hits
+		}
+		c.dropped(record, stamps)
+	}
 }
 
 // drop removes a hit. The versions still count its writes, so no other copy sends it again.
@@ -216,6 +238,9 @@ func (c *change) drop(index uint64, e entry) {
 		writes.Delete(c.tx, w.Run.on(w.Host), w.Number)
 	}
 	indexes.Delete(c.tx, e.ID)
+	if e.Batch != nil {
+		batchIndexes.Delete(c.tx, stemOf(e.ID), e.Batch.Last)
+	}
 	entries.Delete(c.tx, index)
 }
 

@@ -73,7 +73,7 @@ func TestTheLimitThinsSharedBundlesAndKeepsWhatWasRead(t *testing.T) {
 		var added []Record
 		for len(added) < 6*limit {
 			records := crowdsHits(random, len(added), 1+random.IntN(150))
-			(&Log{Limits{limit, 1 << 20}, 1}).Add(agent.Tx(), "", records...)
+			(&Log{Limits{Hits: limit, StackBytes: 1 << 20}, 1}).Add(agent.Tx(), "", records...)
 			added = append(added, records...)
 		}
 		isKept := checkKept(t, agent, added)

@@ -31,6 +31,8 @@ type Record struct {
 	Builds []string `json:"builds,omitempty"`
 	// Revision is higher in a reading that has more of the stack.
 	Revision int `json:"revision,omitempty"`
+	// Batch, if not nil, makes it the record of many hits.
+	Batch *Batch `json:"batch,omitempty"`
 }
 
 // WithUnread returns the record of a hit that lacks its stack or message, unless why is empty.
@@ -43,7 +45,7 @@ func (r Record) WithUnread(why string) Record {
 
 // isUnread reports whether the record says no more than that a capture or a logpoint was passed.
 func (r *Record) isUnread() bool {
-	return r.Skipped && (r.Kind == api.HitCapture || r.Kind == api.HitLog) && r.Judgement == Judgement{}
+	return r.Skipped && (r.Kind == api.HitCapture || r.Kind == api.HitLog) && r.Judgement == Judgement{} && r.Batch == nil
 }
 
 // IsFirstStoredByHost is false for stops, snapshots and the hits that the coordinator numbers, which it stores as it hears of them.
@@ -87,7 +89,10 @@ type write struct {
 func (e *entry) hasStack() bool { return e.StackBytes > 0 && !e.Evicted }
 
 // beats orders the readings of a hit, so that all copies keep the same one in whatever order they come.
-func (e *entry) beats(other *entry) bool { return slices.Compare(e.rank(), other.rank()) > 0 }
+// A batch has only one reading.
+func (e *entry) beats(other *entry) bool {
+	return e.Batch == nil && other.Batch == nil && slices.Compare(e.rank(), other.rank()) > 0
+}
 
 func (e *entry) rank() []int {
 	return []int{

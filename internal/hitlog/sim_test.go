@@ -74,7 +74,7 @@ func newWorld(f flaw) *world {
 	w := &world{flaw: f, agents: map[string]*daemon{}, best: map[string]int{}}
 	start := func() *daemon {
 		w.runs++
-		return &daemon{disk: store.Memory{}, log: Log{Limits{1 << 20, 1 << 20}, w.runs}}
+		return &daemon{disk: store.Memory{}, log: Log{Limits{Hits: 1 << 20, StackBytes: 1 << 20}, w.runs}}
 	}
 	w.coordinator = start()
 	for _, host := range hosts {

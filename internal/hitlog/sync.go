@@ -97,7 +97,7 @@ func (l *Load) Add(record Record) Record {
 	if len(record.Stack) > MaxSentStack {
 		record.Stack = nil
 	}
-	l.records, l.bytes = l.records+1, l.bytes+len(record.Stack)+len(record.Message)+len(record.Note)
+	l.records, l.bytes = l.records+1, l.bytes+len(record.Stack)+len(record.Message)+len(record.Note)+record.Batch.Bytes()
 	return record
 }
 

@@ -8,6 +8,7 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/logformat"
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/target"
@@ -90,9 +91,9 @@ func imagePass(p *inspect.Process, m *image.Image, request readerapi.PassRequest
 		reading.Met, err = false, errUnproven
 	}
 	if err == nil && reading.Met && request.Log != "" {
-		var message inspect.Message
+		var message logformat.Message
 		message, err = p.Log(trap.Hit{}, request.Log)
-		reading.Message, reading.Fills, reading.Inferred = message.Text, message.Fills, message.Inferred
+		reading.Message, reading.Fills, reading.Inferred = message.Text(), message.Fills, message.Inferred
 	}
 	if err != nil {
 		reading.Problem = err.Error()

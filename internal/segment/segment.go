@@ -35,7 +35,8 @@ type Kind uint8
 const (
 	Heaps    Kind = 1 // one copy of a whole process
 	Requests Kind = 2 // the pages of many snapshots' own requests
-	Hits     Kind = 3 // logpoints' hits
+	Hits     Kind = 3 // blocks of hits
+	Floods   Kind = 4 // large blocks of hits, which are dropped sooner, so that a quieter user's do not keep them on the disk
 )
 
 // A Key seals one segment.

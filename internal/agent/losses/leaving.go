@@ -12,8 +12,15 @@ type Departure struct {
 	Incarnation uint64
 	Places      []uint64
 	Unsent      []UnsentHit
+	Batched     []UnsentHits
 	// Inherited has the breakpoints of those that are older than this agent. An earlier one may have stored them on another disk.
 	Inherited []int
+}
+
+// UnsentHits are those of one breakpoint in a batch, of which only the first hit is among a Departure's Places.
+type UnsentHits struct {
+	UnsentHit
+	Count int
 }
 
 // Depart records a departure in one write, and then calls settle to free its places.
@@ -30,7 +37,12 @@ func (l *Table) Depart(d Departure, settle func()) {
 	}
 	inherited := l.counts.Departed[d.Incarnation]
 	l.counts.Departed[d.Incarnation] = slices.Sorted(slices.Values(slices.Concat(inherited, d.Places)))
-	l.addUnsent(d.Unsent)
+	for _, hit := range d.Unsent {
+		l.addUnsent(hit, 1)
+	}
+	for _, hits := range d.Batched {
+		l.addUnsent(hits.UnsentHit, hits.Count)
+	}
 	l.saveNow()
 	l.mu.Unlock()
 	settle()

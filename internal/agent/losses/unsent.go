@@ -37,21 +37,21 @@ func (l *Table) NoteUnsent(hits []UnsentHit) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.addUnsent(hits)
+	for _, hit := range hits {
+		l.addUnsent(hit, 1)
+	}
 	l.saveNow()
 }
 
-func (l *Table) addUnsent(hits []UnsentHit) {
-	for _, hit := range hits {
-		all := l.counts.Unsent
-		i := len(all) - 1
-		if i < 0 || all[i].Span != hit.Write && (len(all) < maxUnsent || all[i].Last.Run != hit.Write.Last.Run) {
-			l.counts.Unsent, i = append(all, unsentHits{hit.Write, map[int]int{}, true}), i+1
-		}
-		sum := &l.counts.Unsent[i]
-		sum.First, sum.Last.Number = min(sum.First, hit.Write.First), max(sum.Last.Number, hit.Write.Last.Number)
-		sum.Hits[hit.Breakpoint]++
+func (l *Table) addUnsent(hit UnsentHit, times int) {
+	all := l.counts.Unsent
+	i := len(all) - 1
+	if i < 0 || all[i].Span != hit.Write && (len(all) < maxUnsent || all[i].Last.Run != hit.Write.Last.Run) {
+		l.counts.Unsent, i = append(all, unsentHits{hit.Write, map[int]int{}, true}), i+1
 	}
+	sum := &l.counts.Unsent[i]
+	sum.First, sum.Last.Number = min(sum.First, hit.Write.First), max(sum.Last.Number, hit.Write.Last.Number)
+	sum.Hits[hit.Breakpoint] += times
 }
 
 // SettleUnsent forgets the hits that the coordinator has, and tells the owners of those that neither disk has.

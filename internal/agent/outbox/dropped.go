@@ -64,6 +64,9 @@ func (o *Outbox) noteDropped(record *hostapi.HitRecord, writes []hitlog.Stamp) {
 		Process: record.Process, Group: record.Group, Host: record.Host, File: record.File, Line: record.Line, Function: record.Function,
 		Time: record.Time, Until: cmp.Or(record.Until, record.Time), Passes: max(1, record.Passes), Note: api.LogWasFull,
 	}}
+	if record.Passes > 0 && record.Kind != api.HitUndecided { // the lines of a batch share its write
+		t.Run.ID = fmt.Sprintf("%012x-%d", (uint64(first.Run)+uint64(record.Breakpoint))%(1<<48), first.Number)
+	}
 	if record.Kind == api.HitUndecided {
 		t.Run.Note = record.Note
 	}

@@ -28,7 +28,7 @@ const (
 )
 
 var (
-	KeptHits = hitlog.Limits{Hits: 1_000_000, StackBytes: 256 << 20}
+	KeptHits = hitlog.Limits{Hits: 1_000_000, StackBytes: 256 << 20, BatchBytes: 2 << 30}
 	logNames = store.Table[string]("log-name")
 )
 
@@ -342,7 +342,9 @@ func (o *Outbox) noteUnsent(hits []hostapi.HitRecord) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for i := range hits {
-		o.unsent[hits[i].Breakpoint] = o.lastWrite.Number
+		for record := range hits[i].Each() {
+			o.unsent[record.Breakpoint] = o.lastWrite.Number
+		}
 	}
 }
 

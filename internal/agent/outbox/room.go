@@ -17,14 +17,16 @@ const (
 // writeBytes is about the most in one write, so that a backlog gets onto a disk that has little room.
 const writeBytes = 8 << 20
 
-func bytesOf(record *hostapi.HitRecord) int { return len(record.Stack) + len(record.Message) }
+func bytesOf(record *hostapi.HitRecord) int {
+	return len(record.Stack) + len(record.Message) + record.Batch.Bytes()
+}
 
 // stripped leaves a stop as it is: its user waits for it, and there are few.
 func stripped(record hostapi.HitRecord, why string) hostapi.HitRecord {
 	if record.Kind == api.HitUndecided { // its note has its reason
 		record.Stack, record.Builds, record.Revision = nil, nil, 0
 	}
-	if bytesOf(&record) == 0 || record.Kind != api.HitCapture && record.Kind != api.HitLog {
+	if bytesOf(&record) == 0 || record.Batch != nil || record.Kind != api.HitCapture && record.Kind != api.HitLog {
 		return record
 	}
 	record.Stack, record.Builds, record.Revision, record.Message = nil, nil, 0, ""

@@ -51,6 +51,13 @@ func (q *Queue) HasMessagesOf(record *hostapi.HitRecord) bool {
 	return q.messages[processOf(record)] > 0
 }
 
+// HasStoredMessagesOf reports whether some of a process's logpoints' passes wait on the disk, as they do only while no reader answers.
+func (q *Queue) HasStoredMessagesOf(incarnation uint64) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.storedMessages[incarnation] > 0
+}
+
 // stuck has the orders of the passes on which a reader has just failed. Later passes of those orders stay behind them.
 type stuck struct {
 	counts    map[int]bool

@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/pass"
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/passlog"
 )
 
 const (
@@ -94,20 +96,21 @@ type Queue struct {
 	listing sync.Mutex // held while copies leave the disk
 	frozen  bool
 
-	mu           sync.Mutex
-	waiting      []entry
-	ids          map[string]int           // the copies on the disk, with their breakpoints
-	byBreakpoint map[int]int              // how many those are
-	untested     map[int]map[string]int64 // times, by breakpoint and id
-	messages     map[string]int           // see HasMessagesOf
-	uncounted    map[int]int              // copies on the disk that wait for their numbers too, by breakpoint
+	mu             sync.Mutex
+	waiting        []entry
+	ids            map[string]int           // the copies on the disk, with their breakpoints
+	byBreakpoint   map[int]int              // how many those are
+	untested       map[int]map[string]int64 // times, by breakpoint and id
+	messages       map[string]int           // see HasMessagesOf
+	storedMessages map[uint64]int           // those of them on the disk, by incarnation
+	uncounted      map[int]int              // copies on the disk that wait for their numbers too, by breakpoint
 }
 
 // Open returns a queue that goes on with the copies in a database.
 func Open(config Config) (*Queue, error) {
 	q := &Queue{
 		config: config, failing: map[uint64]*pass.Pass{}, ids: map[string]int{}, byBreakpoint: map[int]int{},
-		untested: map[int]map[string]int64{}, messages: map[string]int{}, uncounted: map[int]int{},
+		untested: map[int]map[string]int64{}, messages: map[string]int{}, storedMessages: map[uint64]int{}, uncounted: map[int]int{},
 	}
 	return q, config.DB.View(func(tx *store.Tx) {
 		for index, c := range log.After(tx, 0) {
@@ -127,6 +130,11 @@ func (q *Queue) account(c Copy, sign int) {
 	defer q.mu.Unlock()
 	if q.byBreakpoint[c.Record.Breakpoint] += sign; q.byBreakpoint[c.Record.Breakpoint] == 0 {
 		delete(q.byBreakpoint, c.Record.Breakpoint)
+	}
+	if process := passlog.KeyOf(c.Record.ID).Incarnation; c.Record.Kind == api.HitLog {
+		if q.storedMessages[process] += sign; q.storedMessages[process] == 0 {
+			delete(q.storedMessages, process)
+		}
 	}
 	q.ids[c.Record.ID] = c.Record.Breakpoint
 	if sign < 0 {

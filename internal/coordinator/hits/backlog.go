@@ -24,7 +24,7 @@ const bundleBytesPerHit = 256
 const queuedUnlogged = queuedHits / 10
 
 func weightOf(record hitlog.Record) int64 {
-	return 1 + int64(len(record.Stack)+len(record.Message))/stackBytesPerHit
+	return 1 + int64(len(record.Stack)+len(record.Message)+record.Batch.Bytes())/stackBytesPerHit
 }
 
 // awaitRoom waits for a message's turn.
@@ -48,6 +48,9 @@ func (s *Store) KeepInTurn(host string, records []hitlog.Record) error {
 	}
 	var weight int64
 	for _, record := range records {
+		if err := s.secure(host, &record); err != nil {
+			return err
+		}
 		weight += weightOf(record)
 	}
 	defer s.unloggedRoom.enter(weight)()

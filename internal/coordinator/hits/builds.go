@@ -24,7 +24,7 @@ func (s *Store) MarkStoring(hits []api.Hit, unstored func(builds []string) []str
 	isAwaited := func(build string) bool { return slices.Contains(awaited, build) }
 	return s.db.View(func(tx *store.Tx) {
 		for i, hit := range hits {
-			hits[i].Storing = hit.Storing || slices.ContainsFunc(hitlog.BuildsOf(tx, hit.ID), isAwaited)
+			hits[i].Storing = hit.Storing || hit.Kind != api.HitLog && slices.ContainsFunc(hitlog.BuildsOf(tx, hit.ID), isAwaited)
 		}
 	})
 }

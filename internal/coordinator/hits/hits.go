@@ -17,7 +17,7 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-var limits = hitlog.Limits{Hits: 2_000_000, StackBytes: 1 << 30}
+var limits = hitlog.Limits{Hits: 2_000_000, StackBytes: 1 << 30, BatchBytes: 4 << 30}
 
 // Migration converts a coordinator's file of format 1 or 2.
 var Migration = migrate.Unsealed(limits, true)
@@ -35,6 +35,9 @@ type Store struct {
 	lost    sync.Map      // of errors, by the host whose loss could not be stored
 	behind  Behind
 	ration  ration
+	cache   *blockCache
+	// Segments has the blocks of large batches. Set it before the first exchange.
+	Segments Segments
 
 	room, unloggedRoom room
 }
@@ -50,7 +53,7 @@ type source struct {
 
 // New begins a run on a disk.
 func New(db *store.DB, behind Behind) *Store {
-	return &Store{db: db, behind: behind, room: newRoom(queuedHits), unloggedRoom: newRoom(queuedUnlogged), log: hitlog.Log{Limits: limits, Run: hitlog.NewRun()}}
+	return &Store{db: db, cache: newBlockCache(), behind: behind, room: newRoom(queuedHits), unloggedRoom: newRoom(queuedUnlogged), log: hitlog.Log{Limits: limits, Run: hitlog.NewRun()}}
 }
 
 // signalFor announces new hits of one owner, or of anyone for "".
@@ -61,7 +64,9 @@ func (s *Store) signalFor(owner string) *notify.Signal {
 
 func (s *Store) announce(added []hitlog.Record) {
 	for i := range added {
-		s.announceAlike(&added[i], 1)
+		for record, hits := range added[i].Each() {
+			s.announceAlike(record, hits)
+		}
 	}
 }
 
@@ -96,6 +101,16 @@ func (s *Store) Added() uint64 { return s.added.Load() }
 // Exchange stores an agent's message, and answers it.
 func (s *Store) Exchange(host string, message hitlog.Message) (hitlog.Message, error) {
 	if len(message.Parts) > 0 {
+		var records []*hitlog.Record
+		for _, part := range message.Parts {
+			for i := range part.Items {
+				records = append(records, &part.Items[i].Record)
+			}
+		}
+		if err := s.secure(host, records...); err != nil {
+			s.refused.Store(source{host: host}, err)
+			return hitlog.Message{}, err
+		}
 		defer s.awaitRoom(message)()
 		var added hitlog.Added
 		if err := s.db.Update(func(tx *store.Tx) { added = s.log.Take(tx, host, message) }); err != nil {
@@ -177,7 +192,8 @@ func (s *Store) Builds() ([]string, error) { return store.Read(s.db, hitlog.Buil
 func (s *Store) Recording(id string) (record hitlog.Record, err error) {
 	missing := s.missing(context.Background(), false) // first, so that it holds for what is read
 	s.db.Settle()
-	err = s.db.View(func(tx *store.Tx) { record, _ = hitlog.Find(tx, id) })
+	blocks := s.newBlocks()
+	err = blocks.view(context.Background(), s.db.View, func(tx *store.Tx) { record, _ = hitlog.FindAnywhere(tx, id, blocks) })
 	if err == nil && (record.ID == "" || record.Verdict == hitlog.Unmet) {
 		if missing != "" {
 			return record, rpc.Errorf(rpc.NotFound, "hit %.80q is not here: %s", id, missing)
@@ -224,24 +240,31 @@ func (s *Store) List(ctx context.Context, request api.HitsRequest, owner string)
 }
 
 func (s *Store) page(ctx context.Context, request api.HitsRequest, owner string) (list api.HitList, err error) {
+	blocks := s.newBlocks()
+	defer func() { list.Notes = blocks.notes() }()
+	view := func(read func(*store.Tx)) error {
+		return blocks.view(ctx, func(read func(*store.Tx)) error { return s.viewInTurn(ctx, read) }, read)
+	}
 	filter := hitlog.Filter{
-		Owner: owner, Breakpoint: request.Breakpoint, Trace: request.Trace, Undecided: request.Undecided,
+		Blocks: blocks,
+		Owner:  owner, Breakpoint: request.Breakpoint, Trace: request.Trace, Undecided: request.Undecided,
 		Group: request.Group, Process: request.Process, Kind: request.Kind,
 	}
 	waiting, cancel := context.WithTimeout(ctx, api.WatchPeriod)
 	defer cancel()
 	s.db.Settle()
 	if request.Back {
-		err = s.viewInTurn(ctx, func(tx *store.Tx) { list = filter.PageBack(tx, request.After, request.Before, request.Latest) })
+		err = view(func(tx *store.Tx) { list = filter.PageBack(tx, request.After, request.Before, request.Latest) })
 		return list, err
 	}
 	list.Next = request.After
 	_ = s.signalFor(owner).Until(waiting, func() bool {
-		err = s.viewInTurn(ctx, func(tx *store.Tx) {
+		next := list.Next
+		err = view(func(tx *store.Tx) {
 			if request.Latest > 0 {
-				list.Next = filter.BeforeLast(tx, request.Latest)
+				next = filter.BeforeLast(tx, request.Latest)
 			}
-			list = filter.Page(tx, list.Next)
+			list = filter.Page(tx, next)
 			orderErrors(list.Hits)
 			hitlog.Mark(tx, &list, request)
 		})

@@ -251,7 +251,7 @@ func (c *Service) GetHits(ctx context.Context, request api.HitsRequest) (api.Hit
 	lags := c.Recovery.AskForLags(ctx, request)
 	list, err := c.Hits.List(ctx, request, owner)
 	if !request.Wait {
-		list.Notes = c.Recovery.NotesOnHits(lags)
+		list.Notes = append(list.Notes, c.Recovery.NotesOnHits(lags)...)
 	}
 	storing := map[string]bool{} // first, so that a job which ends meanwhile is seen one way or the other
 	for _, job := range c.Floor.Jobs() {

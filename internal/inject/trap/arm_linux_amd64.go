@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -12,6 +13,7 @@ import (
 
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/token"
 )
 
 // Threads read the sites and triggers while they change, and the agent may die
@@ -144,6 +146,7 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 	if err != nil {
 		return err
 	}
+	woven := sync.OnceValues(func() (token.Binary, error) { return wovenIn(exe) })
 	for _, place := range b.Places {
 		code := p.readerOf(place.PC, program)
 		site, err := p.siteFor(code, place.PC)
@@ -163,7 +166,7 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 			}
 			return f.refuse(place.PC, fmt.Sprintf("it has %d breakpoints already", n))
 		}
-		condition, err := p.compile(filter, place, program.bias)
+		condition, err := p.compile(filter, place, p.noterFor(b, place, woven), program.bias)
 		if err != nil {
 			return err
 		}

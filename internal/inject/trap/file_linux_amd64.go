@@ -24,6 +24,8 @@ type mapping struct {
 	bytes []byte
 	file  *os.File
 	size  atomic.Uint32
+	// filled is one more than the number of a page of hits that was found to have memory in the last ring.
+	filled atomic.Uint64
 }
 
 func mapShared(f *os.File, size int) ([]byte, error) {
@@ -71,6 +73,7 @@ func createFile(path string) (*mapping, error) {
 	h := &m.header
 	h.magic, h.nonce, h.heapEnd = fileMagic, rand.Uint64()|1<<63, heapAt // no address looks like the nonce
 	h.parkLimit.Store(int64(DefaultParkLimit))
+	m.notesWord().Store(noNotesYet)
 	return m, nil
 }
 

@@ -85,7 +85,7 @@ func (b Breakpoint) filter(exe io.ReaderAt) (f filter, _ error) {
 }
 
 // compile returns the code for a place, with the first form of the filter that fits.
-func (p *Process) compile(f filter, place Place, bias uint64) (code []byte, err error) {
+func (p *Process) compile(f filter, place Place, notes *noter, bias uint64) (code []byte, err error) {
 	requests := []*cond.Expr{nil}
 	if f.isOwn != nil && place.Context != nil {
 		requests = append(f.requestsAt(place), nil)
@@ -95,7 +95,10 @@ func (p *Process) compile(f filter, place Place, bias uint64) (code []byte, err 
 			verdict = cond.If(cond.Try(f.isAnothers(place.JobContext), cond.Const(0)), marked(f.marks|Doubted), verdict)
 		}
 		for _, request := range requests {
-			code, err = cond.Compile(f.around(place, request, verdict), bias, p.pluginBiases()...)
+			code, err = cond.Compile(notes.around(f.around(place, request, verdict)), bias, p.pluginBiases()...)
+			if errors.Is(err, cond.ErrTooComplex) && notes != nil {
+				code, err = cond.Compile(f.around(place, request, verdict), bias, p.pluginBiases()...)
+			}
 			if errors.Is(err, cond.ErrTooComplex) && place.MayBeFreed != nil { // to doubt every pass takes no room
 				place.MayBeFreed = cond.Const(1)
 				code, err = cond.Compile(f.around(place, request, verdict), bias, p.pluginBiases()...)

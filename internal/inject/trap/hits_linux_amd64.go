@@ -1,6 +1,7 @@
 package trap
 
 import (
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -18,7 +19,7 @@ func (p *Process) Head() uint64 {
 	return p.header.head.Load()
 }
 
-// Passes counts the process's traps, whether or not they were hits.
+// Passes counts the process's traps, whether or not they were hits. Those that only took notes count for less: see notesPerPass.
 func (p *Process) Passes() int64 {
 	if !p.use() {
 		return 0
@@ -37,7 +38,7 @@ func (p *Process) Hits(after uint64) []Hit {
 	defer p.done()
 	after = max(after, p.header.acked.Load())
 	head := min(p.header.head.Load(), after+lightWindow)
-	var hits []Hit
+	hits := slices.Grow([]Hit(nil), int(head-min(after, head)))
 	for seq := after + 1; seq <= head; seq++ {
 		e := p.entry(seq)
 		if e == nil {
@@ -53,8 +54,11 @@ func (p *Process) Hits(after uint64) []Hit {
 		if hit.Marks&Faulted != 0 {
 			hit.Fault, hit.Pass = cond.Fault(hit.Pass), 0
 		}
+		if hit.Batch = BatchMarks(e.site >> batchMarksAt); hit.Outcome == Recorded {
+			hit.Note, hit.Park = hit.Park, 0
+		}
 		hit.Breakpoint, hit.Edition = splitEdition(e.id)
-		if s := inHeap[site](p.mapping, e.site&^outcomeMask); s != nil {
+		if s := inHeap[site](p.mapping, e.site%(1<<batchMarksAt)&^outcomeMask); s != nil {
 			hit.PC = s.pc
 		}
 		if p.header.acked.Load() < seq { // else the entry may have been written over
@@ -95,6 +99,7 @@ func (p *Process) Ack(seq uint64) {
 	}
 	p.freePages(before, acked)
 	p.header.acked.Store(acked)
+	p.freeNotes()
 }
 
 // PassesByBreakpoint counts the traps at each armed breakpoint's places, since before it was armed. The counts wrap.

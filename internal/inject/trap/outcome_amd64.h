@@ -4,6 +4,7 @@
 end:
 	TESTQ AX, AX
 	JZ    nextTrigger
+	MOVB  AX, frame_verdict(BP)
 	SHRQ  $const_marksAt, AX
 	SHLQ  $const_marksAt, AX
 	MOVQ  AX, (frame_matches+match_pass)(BP)(R15*1)
@@ -86,6 +87,9 @@ fits:
 
 chooseOutcome:
 	// DI is the outcome, and SI the time.
+	MOVL $0, (frame_matches+match_note)(BP)(R15*1)
+	TESTB $const_verdictNoted, frame_verdict(BP)
+	JNZ  keepNote
 	MOVQ frame_now(BP), SI
 	MOVL $const_Recorded, DI
 	CMPB trigger_mode(R14), $const_Record
@@ -140,7 +144,11 @@ nextSlot:
 	DECL CX
 	JNZ  findFreeSlot
 	MOVL $const_Overloaded, DI
-	JMP  matched
+
+mayNotPark:
+	TESTB $const_verdictSpareNote, frame_verdict(BP)
+	JNZ   keepNote
+	JMP   matched
 
 mayPushOut:
 	MOVB $0, frame_keepsCopies(BP)
@@ -148,7 +156,7 @@ mayPushOut:
 mayCopy:
 	MOVL   $const_RateLimited, DI
 	CMPQ   SI, trigger_postponed(R14)
-	JLT    matched
+	JLT    mayNotPark
 	MOVB   trigger_holdsReply(R14), AX
 	ORB    AX, frame_holdsReply(BP)
 	MOVL   $const_Copied, DI

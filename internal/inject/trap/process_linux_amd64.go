@@ -49,6 +49,7 @@ type Process struct {
 	image        *image             // only so that the cache keeps it; nil until an adopted process is armed
 	plugins      []*codeReader
 	losses       map[uint32]uint32 // see lossOf
+	formats      map[string]uint32 // see keepFormat
 	kept         *keptSites        // nil until it is needed
 	lastFunction *function         // steps arm one function again and again
 
@@ -64,6 +65,7 @@ func newProcess(pid int, m *mapping) *Process {
 		siteAsked:       map[uint64]*site{},
 		armed:           map[uint32][]*site{},
 		trappedPage:     map[uint64][]*site{},
+		formats:         map[string]uint32{},
 		released:        map[uint32]releases{},
 	}
 }

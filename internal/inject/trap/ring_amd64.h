@@ -44,9 +44,8 @@ inRing:
 	IMULQ $entry__size, DX
 	MOVL  ring_at(R10), AX
 	ADDQ  AX, DX
-	ADDQ  R12, DX
-	LOCK; ORL $0, entry_seq(DX)
-	MOVQ  DX, (frame_matches+match_entry)(BP)(DI*1)
+	LOCK; ORL $0, entry_seq(R12)(DX*1)
+	MOVL  DX, (frame_matches+match_entry)(BP)(DI*1)
 	ADDL  $match__size, DI
 	CMPL  DI, R15
 	JNE   touch
@@ -57,7 +56,8 @@ inRing:
 record:
 	// The last is written first, so that the agent sees all of them or none.
 	LEAQ (frame_matches-match__size)(BP)(R15*1), R8
-	MOVQ match_entry(R8), DX
+	MOVL match_entry(R8), DX
+	ADDQ R12, DX
 	MOVQ frame_now(BP), AX
 	MOVQ AX, entry_real(DX)
 	MOVQ match_pass(R8), AX
@@ -66,7 +66,10 @@ record:
 	MOVL AX, entry_id(DX)
 	MOVL match_outcome(R8), DI
 	ANDL $const_outcomeMask, DI
-	XORL AX, AX
+	MOVL match_note(R8), AX
+	TESTL AX, AX
+	JZ   2(PC)
+	ORQ  SI, (R12)(AX*1)
 	MOVL $(1<<const_Held|1<<const_Parked|1<<const_Copied), CX
 	BTL  DI, CX
 	JCC  commit

@@ -42,7 +42,7 @@ func (m *mapping) entry(seq uint64) *entry {
 			break
 		}
 		e := inHeap[entry](m, r.offset(seq))
-		if e == nil || tier == lastRing && !m.hasMemory(r.offset(seq)) {
+		if e == nil || tier == lastRing && !m.hasMemory(r, seq) {
 			break
 		}
 		if e.seq.Load() == uint32(seq) && e.site != 0 {
@@ -53,10 +53,17 @@ func (m *mapping) entry(seq uint64) *entry {
 }
 
 // hasMemory reports whether an entry is outside any hole, which a read through the mapping would fill.
-func (m *mapping) hasMemory(at uint32) bool {
+func (m *mapping) hasMemory(r *ring, seq uint64) bool {
+	page := seq/uint64(entriesInAPage) + 1
+	if m.filled.Load() == page && seq > m.header.acked.Load() {
+		return true
+	}
 	var e entry
-	_, err := m.file.ReadAt(bytesOf(&e), int64(at))
-	return err == nil && e.site != 0
+	if _, err := m.file.ReadAt(bytesOf(&e), int64(r.offset(seq))); err != nil || e.site == 0 {
+		return false
+	}
+	m.filled.Store(page)
+	return true
 }
 
 // freePages gives back the pages of the last ring that end with a number after one

@@ -180,6 +180,9 @@ enter:
 	MOVQ R15, frame_copySlot(BP)
 	MOVB R15, frame_holdsReply(BP)
 	MOVB R15, frame_copying(BP)
+	MOVB R15, frame_noting(BP)
+	MOVB R15, frame_onlyNotes(BP)
+	MOVL R15, frame_notedMatches(BP)
 
 	// Let the stub catch its own faults. Returning from the signal undoes this.
 	MOVQ $(1<<(SIGBUS-1)|1<<(SIGSEGV-1)), frame_signals(BP)
@@ -204,6 +207,8 @@ test:
 faulted:
 	CMPB  frame_copying(BP), $0
 	JNE   copyFaulted
+	CMPB  frame_noting(BP), $0
+	JNE   noRoomForNote
 	TESTQ R14, R14
 	JNZ   badAddress
 	JMP   overflow // the file system has no room for more of the ring
@@ -220,6 +225,7 @@ noValue:
 	MOVQ    CX, (frame_matches+match_pass)(BP)(R15*1)
 	MOVB    $const_faultedMark, MATCH_MARKS
 	XORL    R10, R10
+	MOVB    R10, frame_verdict(BP)
 	JMP     hit
 
 unlisted:
@@ -228,6 +234,7 @@ unlisted:
 	LOCK; INCL loss_faults(DX)(CX*4)
 	JMP  nextTrigger
 
+#include "notes_amd64.h"
 #include "outcome_amd64.h"
 
 nextTrigger:
@@ -239,6 +246,8 @@ tested:
 	XORL  R14, R14
 	TESTL R15, R15
 	JZ    resume
+	SUBL  R15, frame_notedMatches(BP)
+	SETEQ frame_onlyNotes(BP)
 	CMPL  frame_parkers(BP), $0
 	JEQ   number
 
@@ -365,6 +374,10 @@ overflow:
 	MOVL (frame_matches-match__size+match_outcome)(BP)(R15*1), DI
 	ANDL $~const_outcomeMask, DI
 	LOSE(R12, DI)
+	MOVL (frame_matches-match__size+match_note)(BP)(R15*1), DI
+	TESTL DI, DI
+	JZ   2(PC)
+	ORQ  $1, (R12)(DI*1) // as if its hit were the first, so that the agent frees it
 	SUBL $match__size, R15
 	JNZ  overflow
 	CMPL frame_parkName(BP), $0
@@ -393,6 +406,13 @@ ringAndResume:
 	CLOCK(header_clockRing)
 
 resume:
+	CMPB  frame_onlyNotes(BP), $0
+	JEQ   countPass
+	MOVQ  frame_site(BP), AX
+	TESTB $(const_notesPerPass-1), const_sitePassesAt(AX)
+	JNZ   restore
+
+countPass:
 	MOVL  $1, AX
 	LOCK; XADDQ AX, const_passesAt(R12)
 	INCL  AX

@@ -154,8 +154,18 @@ type Place struct {
 	JobContext *cond.Expr `json:",omitempty"`
 	// MayBeFreed, if not nil, is true when the Condition may have read freed memory. A hit is then Unsure, and a miss is counted as cond.MayBeFreed.
 	MayBeFreed *cond.Expr `json:",omitempty"`
+	// Message, if not nil, spares a hit its park. It is used only in Capture mode, and if the breakpoint is Whole.
+	Message *Message `json:",omitempty"`
 	// Optional places are left out if they are refused.
 	Optional bool
+}
+
+// A Message is a logpoint's, compiled for one place.
+type Message struct {
+	// Code notes its values: see cond.NoteWord. If that fails, the thread parks.
+	Code *cond.Expr
+	// Format says how to write those values. The process only keeps it.
+	Format string
 }
 
 const (
@@ -206,7 +216,22 @@ type Hit struct {
 	Pass  uint64
 	Marks Marks
 	Fault cond.Fault // if it is Faulted
+	// Note, unless it is zero, says that the stub has read its message: see Process.AppendNote. It is then Recorded.
+	Note  uint32     `json:",omitempty"`
+	Batch BatchMarks `json:",omitempty"`
 }
+
+// BatchMarks say how an agent has chosen to store a hit that did not park: alone, or in a batch with others of its process.
+// The ring keeps them, so the next agent stores the hit in the same way and under the same name, and it is listed once.
+type BatchMarks uint8
+
+// A batch has the hits that are InBatch, from one that BeginsBatch to the next that EndsBatch.
+const (
+	Alone BatchMarks = 1 << iota
+	InBatch
+	BeginsBatch
+	EndsBatch
+)
 
 // Registers is the state of a thread just before a breakpoint's instruction.
 type Registers struct {

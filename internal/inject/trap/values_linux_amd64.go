@@ -22,6 +22,9 @@ func (p *Process) EachKeptArea(note func(addr, size uint64)) {
 			rings = append(rings, span{min(uint64(r.at), end), uint64(r.at) + uint64(r.length)*uint64(entryBytes)})
 		}
 	}
+	if r := p.noteRing(); r != nil {
+		rings = append(rings, span{min(uint64(r.at), end), uint64(r.at) + noteRingBytes + pageBytes})
+	}
 	slices.SortFunc(rings, func(a, b span) int { return cmp.Compare(a.Start, b.Start) })
 	at := uint64(heapAt)
 	for _, r := range rings {

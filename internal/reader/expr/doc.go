@@ -15,7 +15,7 @@
 //	checking     parse, check, names, localtypes, typeexpr, selector, members, calls, generics, lower, tree
 //	evaluating   eval, operators, convert
 //	calling      run, abi; getters and library are the models for what cannot be run
-//	compiling    condition, needs, compile*
+//	compiling    condition, instub, needs, compile*
 //
 // A build's Types are shared. A Scope, an Image and all that is made from them are for one goroutine at a time.
 package expr

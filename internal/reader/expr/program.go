@@ -10,6 +10,7 @@ import (
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 
 	"lull.example/lull/internal/base/memo"
+	"lull.example/lull/internal/logformat"
 	"lull.example/lull/internal/reader/interp"
 )
 
@@ -84,10 +85,7 @@ type Descriptor struct {
 }
 
 // A Constant is a named value of an integer type.
-type Constant struct {
-	Name  string // with no package
-	Value int64
-}
+type Constant = logformat.Constant
 
 // Types are one build's, which are converted when they are first needed. They are safe for concurrent use, and the zero value is ready.
 type Types struct {

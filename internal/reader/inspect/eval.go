@@ -125,16 +125,3 @@ func isAddressOf(source string) bool {
 	operation, ok := root.(*ast.UnaryExpr)
 	return ok && operation.Op == token.AND
 }
-
-// logText is a value in a logpoint's message, where a string that needs no escapes has no quotes.
-func (s *scope) logText(source string) (_ string, unquoted, inferred bool) {
-	v, err := s.show(source, values.Limits{Width: maxLine, Text: values.ShortText, Nest: 2})
-	if err != nil {
-		s.process.noteLack(err)
-		return values.Unavailable(err), false, false
-	}
-	if text, isString := strings.CutPrefix(v.Value, `"`); isString && len(text) > 1 && !strings.Contains(text, `\`) {
-		return strings.TrimSuffix(text, `"`), true, v.Inferred
-	}
-	return v.Value, false, v.Inferred
-}

@@ -17,6 +17,8 @@ import (
 // passes loses true hits: see journal/bugs/condition-reads-freed-object.md. The verdict therefore stands, and is labelled.
 // A program from lull build keeps such objects while the condition is armed (see package trap), but one may have been freed before.
 
+var alwaysMayBeFreed = cond.Const(1)
+
 // mayBeFreedCode returns the stub's test of whether a condition may have read freed memory, or nil if it never can.
 func (s *scope) mayBeFreedCode(condition string) (code *cond.Expr) {
 	root, err := expr.Parse(condition)
@@ -40,6 +42,9 @@ func (s *scope) mayBeFreedCode(condition string) (code *cond.Expr) {
 func either(x, y *cond.Expr) *cond.Expr {
 	if x == nil || y == nil {
 		return cmp.Or(x, y)
+	}
+	if x == alwaysMayBeFreed || y == alwaysMayBeFreed {
+		return alwaysMayBeFreed
 	}
 	return cond.Or(x, y)
 }
@@ -97,7 +102,7 @@ func (s *scope) mayBeStale(b *binding, offsets []uint64) *cond.Expr {
 	const mostTested = 4
 	cycles, phase := s.tables.table.Global("runtime.lullCycles"), s.tables.table.Global("runtime.gcphase")
 	if cycles == nil || phase == nil || len(offsets) > mostTested {
-		return cond.Const(1)
+		return alwaysMayBeFreed
 	}
 	code := s.collectedSince(b, cycles.Addr, phase.Addr)
 	for _, offset := range offsets {

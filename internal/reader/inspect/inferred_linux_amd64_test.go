@@ -39,8 +39,12 @@ func TestWhatIsInferredIsMarkedAndCannotBeSet(t *testing.T) {
 	equal(t, "a kept variable", variable(caller.Locals, "count").Inferred, false)
 	equal(t, "memory that the optimised function is about to store to", x.eval(caller, "o.total").Inferred, true)
 	equal(t, "the field beside that", x.eval(caller, "o.items").Inferred, false)
-	equal(t, "a message", fmt.Sprint(must.Get(x.Log(hit, "{sum}"))), fmt.Sprint(Message{Text: "16", Inferred: true}))
-	equal(t, "another", fmt.Sprint(must.Get(x.Log(hit, "{quiet}"))), fmt.Sprint(Message{Text: "7"}))
+	logged := func(message string) string {
+		m := must.Get(x.Log(hit, message))
+		return fmt.Sprintln(m.Text(), m.Inferred, m.Fills)
+	}
+	equal(t, "a message", logged("{sum}"), "16 true []\n")
+	equal(t, "another", logged("{quiet}"), "7 false []\n")
 	for _, assignment := range [][2]string{{"sum", "1"}, {"o.items", "1"}, {"quiet", "sum"}} {
 		_, err := x.Set(top.Place, assignment[0], assignment[1])
 		wantError(t, err, "can only infer", "--debug-main")

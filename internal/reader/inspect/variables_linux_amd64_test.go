@@ -350,7 +350,7 @@ func TestLog(t *testing.T) {
 	t.Parallel()
 	x := start(t, optimised)
 	hit := x.stopAt(mark("values"), "values", 42)
-	equal(t, "message", must.Get(x.Log(hit, "{{id} {order.ID} to {order.To.City}: {nope.x}")).Text,
+	equal(t, "message", must.Get(x.Log(hit, "{{id} {order.ID} to {order.To.City}: {nope.x}")).Text(),
 		`{id} 42 to Oslo: (unavailable: there is no variable nope.x here; did you mean "name"?)`)
 }
 

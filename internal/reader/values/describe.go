@@ -5,6 +5,7 @@
 //
 //	showing   describe, unfold, line, collections; explain, errors, contexts, messages
 //	setting   assign, barrier
+//	for the trap stub to read   notes
 package values
 
 import (
@@ -16,6 +17,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/memo"
+	"lull.example/lull/internal/logformat"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/target"
 )
@@ -43,8 +45,10 @@ type Limits struct {
 const (
 	ChildWidth = 160
 	ShortText  = 200
-	ShortPage  = 16
-	maxFields  = 500
+	ShortPage  = logformat.ShortList
+	// MessageWidth is that of each value in a logpoint's message.
+	MessageWidth = 1000
+	maxFields    = 500
 )
 
 // A Renderer describes the values of one process.
@@ -78,14 +82,20 @@ func (r *Renderer) facts(v expr.Value) *facts {
 	return r.Types.known.Get(v.Type, func() *facts {
 		f := &facts{name: expr.TypeName(v.Type), short: v.Image.ShortName(v.Type), machinery: IsMachinery(v.Type)}
 		if s, ok := v.Type.Underlying().(*types.Struct); ok {
-			for i := range s.NumFields() {
-				if name := s.Field(i).Name(); name != "_" && (!isMessage(s) || !slices.Contains(protobufFields, name)) {
-					f.fields = append(f.fields, i)
-				}
-			}
+			f.fields = fieldsWorthShowing(s)
 		}
 		return f
 	})
+}
+
+// fieldsWorthShowing returns the numbers of a struct's fields, but for blank ones and a generated message's own.
+func fieldsWorthShowing(s *types.Struct) (fields []int) {
+	for i := range s.NumFields() {
+		if name := s.Field(i).Name(); name != "_" && (!isMessage(s) || !slices.Contains(protobufFields, name)) {
+			fields = append(fields, i)
+		}
+	}
+	return fields
 }
 
 // IsMachinery reports whether Limits.Plain leaves anything out of a type.

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"lull.example/lull/internal/logformat"
 	"lull.example/lull/internal/reader/expr"
 )
 
@@ -24,10 +25,7 @@ const protobuf = "google.golang.org/protobuf/types/known/"
 // spellings give the text of a value, by the name of its type. They are not left to the
 // types' own methods, which a binary has only if the program happens to use them.
 var spellings = map[string]func(*reading, expr.Value) string{
-	"time.Duration": func(r *reading, v expr.Value) string {
-		n := int64(r.number(v))
-		return fmt.Sprintf("%v (%d)", time.Duration(n), n)
-	},
+	"time.Duration": func(r *reading, v expr.Value) string { return logformat.DurationText(int64(r.number(v))) },
 	protobuf + "timestamppb.Timestamp": func(r *reading, v expr.Value) string {
 		return time.Unix(int64(r.number(v, "Seconds")), int64(r.number(v, "Nanos"))).UTC().Format(time.RFC3339Nano)
 	},
@@ -106,13 +104,8 @@ func (l *line) explainInterface(outer, inner expr.Value, nest int) bool {
 
 // spellTime gives the offset that the time's own zone does. If that is not to be had, UTC is the same instant.
 func (l *line) spellTime(r *reading, v expr.Value) string {
-	const hasMonotonic, nanosecondBits = 1 << 63, 30
-	const from1, from1885 = 62135596800, 2682288000 // seconds from those years to 1970
-	wall, seconds := r.number(v, "wall"), int64(r.number(v, "ext"))-from1
-	if wall&hasMonotonic != 0 {
-		seconds = int64(wall&^hasMonotonic>>nanosecondBits) - from1885
-	}
-	t := time.Unix(seconds, int64(wall%(1<<nanosecondBits))).UTC()
+	t := logformat.Instant(r.number(v, "wall"), r.number(v, "ext"))
+	seconds := t.Unix()
 	var z reading
 	zone := z.member(v, "loc")
 	inZone := func(offset uint64) {

@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"go/token"
 	"go/types"
-	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"lull.example/lull/internal/base/textcut"
+	"lull.example/lull/internal/logformat"
 	"lull.example/lull/internal/reader/expr"
 )
 
@@ -41,7 +38,7 @@ func (r *Renderer) write(v expr.Value, limits Limits) *line {
 	if has(v.Type, types.IsString) {
 		l.check(l.quoted(v, limits.Text))
 	} else if l.value(v, limits.Nest, true); l.isFull() {
-		l.text, l.cut = append([]byte(strings.ToValidUTF8(string(l.text[:l.Width]), "")), "..."...), true
+		l.text, l.cut = logformat.Cut(l.text, l.Width), true
 	}
 	return l
 }
@@ -134,10 +131,10 @@ func (l *line) basic(v expr.Value, typ *types.Basic) error {
 		return l.say(strconv.FormatBool(b), err)
 	case has(typ, types.IsFloat):
 		f, err := v.Float()
-		return l.say(float(f, v.Size()), err)
+		return l.say(logformat.Float(f, v.Size()), err)
 	case has(typ, types.IsComplex):
 		c, err := v.Complex()
-		return l.say("("+float(real(c), v.Size()/2)+" + "+float(imag(c), v.Size()/2)+"i)", err)
+		return l.say("("+logformat.Float(real(c), v.Size()/2)+" + "+logformat.Float(imag(c), v.Size()/2)+"i)", err)
 	case typ.Kind() == types.UntypedNil:
 		return l.say("nil", nil)
 	case typ.Kind() == types.UnsafePointer:
@@ -149,20 +146,8 @@ func (l *line) basic(v expr.Value, typ *types.Basic) error {
 	} else if l.Verb != "" {
 		return l.say(fmt.Sprintf(l.Verb, int64(n)), err)
 	}
-	text, err := integer(v)
-	if name := constantName(v); name != "" {
-		text = name + " (" + text + ")"
-	}
-	return l.say(text, err)
-}
-
-// float gives the shortest text that reads back as the same number.
-func float(f float64, size uint64) string {
-	format := byte('f')
-	if abs := max(f, -f); abs != 0 && (abs < 1e-7 || abs >= 1e21) {
-		format = 'g'
-	}
-	return strconv.FormatFloat(f, format, -1, int(8*size))
+	n, err := v.Uint()
+	return l.say(string(logformat.AppendInteger(nil, n, !has(typ, types.IsUnsigned), v.Image.Constants(v.Type))), err)
 }
 
 func integer(v expr.Value) (string, error) {
@@ -171,33 +156,6 @@ func integer(v expr.Value) (string, error) {
 		return strconv.FormatUint(n, 10), err
 	}
 	return strconv.FormatInt(int64(n), 10), err
-}
-
-// constantName names an integer by the constants of its type, or by several if they are all flags.
-func constantName(v expr.Value) string {
-	constants := v.Image.Constants(v.Type)
-	if len(constants) == 0 {
-		return ""
-	}
-	n, _ := v.Int()
-	var exact string
-	var flags []string
-	var all, found uint64
-	areFlags := true
-	for _, c := range constants {
-		bit := uint64(c.Value)
-		if c.Value == n && (exact == "" || token.IsExported(c.Name) && !token.IsExported(exact)) {
-			exact = c.Name
-		}
-		if areFlags, all = areFlags && bits.OnesCount64(bit) <= 1, all|bit; bit&uint64(n)&^found != 0 {
-			flags, found = append(flags, c.Name), found|bit
-		}
-	}
-	const fewestFlags = 3 // 1 and 2 alone are as likely to be counted
-	if exact == "" && areFlags && bits.OnesCount64(all) >= fewestFlags && found == uint64(n) {
-		return strings.Join(flags, "|")
-	}
-	return exact
 }
 
 // start reads up to limit bytes of a string or of bytes, or as many as a partial copy has. Rest says what is left out.
@@ -218,16 +176,9 @@ func startCutBy(cut func([]byte) []byte, v expr.Value, limit int64) (text []byte
 			if limit < length {
 				text = cut(text)
 			}
-			return text, more(length-int64(len(text))) + rest, err
+			return text, logformat.More(length-int64(len(text))) + rest, err
 		}
 	}
-}
-
-func more(missing int64) string {
-	if missing <= 0 {
-		return ""
-	}
-	return "...+" + strconv.FormatInt(missing, 10) + " more"
 }
 
 func (l *line) quoted(v expr.Value, limit int64) error {
@@ -367,10 +318,7 @@ func (l *line) open() func() {
 
 func (l *line) rest(shown int, all int64) {
 	l.cut = l.cut || int64(shown) < all
-	if shown > 0 && int64(shown) < all {
-		l.add(",")
-	}
-	l.add(more(all - int64(shown)))
+	l.add(logformat.Rest(shown, all))
 }
 
 // collection writes an array, slice, map or channel.
@@ -435,8 +383,7 @@ func readableBytes(v expr.Value, longest int64) (string, bool) {
 		return "", false
 	}
 	text, rest, err := start(v, longest)
-	binary := slices.ContainsFunc([]rune(string(text)), func(r rune) bool { return r == utf8.RuneError || !unicode.IsPrint(r) && !unicode.IsSpace(r) })
-	return strconv.Quote(string(text) + rest), err == nil && len(text) > 0 && !binary
+	return strconv.Quote(string(text) + rest), err == nil && logformat.IsText(text)
 }
 
 func (l *line) items(c collection, nest int) {

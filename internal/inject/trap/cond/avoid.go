@@ -17,7 +17,7 @@ func Avoid(e *Expr, spans, private []Span) *Expr {
 	a := avoider{areas: areasOf(spans), private: areasOf(private), done: map[*Expr]*Expr{}, free: e.names + 1}
 	checked := a.guarded(e)
 	const short = MaxBytes / 8
-	if checked == e || sizeOf(checked) <= short {
+	if checked == e || e.notes || sizeOf(checked) <= short {
 		return checked
 	}
 	if looped := a.inRounds(e); sizeOf(looped) < sizeOf(checked) {
@@ -102,7 +102,7 @@ func (a *avoider) guarded(e *Expr) *Expr {
 		if !e.isInternal {
 			result = a.load(result)
 		}
-	case OpCompare, OpContains:
+	case OpCompare, OpContains, OpNoteBytes:
 		result = a.named(in, func(in []*Expr) *Expr {
 			read := node(e.op, e.arg, in...)
 			for text := range slices.Chunk(in, 2) {

@@ -16,6 +16,8 @@ type Machine struct {
 	Memory    io.ReaderAt   // by address
 	Bias      uint64        // see Compile
 	Plugins   []uint64
+	// Note is what Eval has added to: see NoteWord.
+	Note []byte
 	// Hash stands in for the process's hashers. Without it, Eval cannot look in maps.
 	// With load it can read a string key, which may be a Literal.
 	Hash func(hasher, seed uint64, key []uint64, load func(addr, size uint64) (uint64, error)) (uint64, error)
@@ -81,6 +83,10 @@ func (v *evaluation) eval(e *Expr) (uint64, error) {
 		return 0, NilPointer
 	case e.op == OpLoad:
 		return v.read(in[0], e.arg)
+	case e.op == OpNoteWord:
+		return v.noteWord(in[0])
+	case e.op == OpNoteBytes:
+		return v.noteBytes(in[0], in[1])
 	case e.op == OpCompare:
 		return v.compare(in[0], in[1], in[2], in[3])
 	case e.op == OpContains:

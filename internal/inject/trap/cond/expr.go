@@ -19,15 +19,17 @@ type Expr struct {
 	names uint64
 	// isInternal is for Avoid, and is not stored.
 	isInternal bool
+	// notes says that it adds to the note, and so must be evaluated just once.
+	notes bool
 }
 
 func node(op Op, arg uint64, in ...*Expr) *Expr {
-	e := &Expr{op: op, arg: arg, in: in}
+	e := &Expr{op: op, arg: arg, in: in, notes: op == OpNoteWord || op == OpNoteBytes}
 	if op == OpLet || op == OpFind || op == opFollow {
 		e.names = arg
 	}
 	for _, operand := range in {
-		e.names = max(e.names, operand.names)
+		e.names, e.notes = max(e.names, operand.names), e.notes || operand.notes
 	}
 	return e
 }
