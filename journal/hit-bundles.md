@@ -1,5 +1,7 @@
 # Bundles of unread hits
 
+[Batches](logpoint-notes.md) have replaced bundles. Those on disks are still read.
+
 ## The problem
 
 Past its budget, a hot line's hits are listed without being read. At 1,800 passes a second on two cores, `perf` gave that listing about 130 ms of CPU a second.

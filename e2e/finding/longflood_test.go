@@ -24,7 +24,7 @@ func TestAQuietLogpointIsStillReadLateInAFlood(t *testing.T) {
 	const flood, quiet = 30_000, 205
 	f := start(t)
 	set(f.Admin, "main.drip", "--capture")
-	logpoint := set(f.Admin, "main.leaf", "--log", "{name}")
+	logpoint := set(f.Admin, "main.leaf", "--log", rig.SlowString("name"))
 	agent := rig.Must(f.Hosts[0].AgentPID(t.Context()))
 	halted := []int{rig.Must(proc.ReadStat(agent)).Parent, agent}
 	f.Coordinator.Crash()

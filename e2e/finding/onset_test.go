@@ -12,8 +12,8 @@ import (
 
 func TestAFloodLeavesAQuietLogpointItsCopy(t *testing.T) {
 	f := start(t)
-	set(f.Admin, "main.drip", "--log", "drip")
-	quiet := set(f.Admin, "main.leaf", "--log", "{name}")
+	set(f.Admin, "main.drip", "--log", rig.SlowString(`"drip"`))
+	quiet := set(f.Admin, "main.leaf", "--log", rig.SlowString("name"))
 	f.whileAgentIsStopped(func() {
 		f.sendEach("quiet")
 		f.send("/flood/a")

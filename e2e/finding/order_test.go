@@ -14,9 +14,16 @@ import (
 
 // An agent that comes late finds many passes at once, as a slow one finds two.
 func TestMessagesOfOneProcessAreListedInOrder(t *testing.T) {
+	t.Run("both slow", func(t *testing.T) { checkOrderOfMessages(t, rig.SlowString("name")) })
+	t.Run("one that the stub reads", func(t *testing.T) { checkOrderOfMessages(t, "{name}") })
+}
+
+func checkOrderOfMessages(t *testing.T, message string) {
 	f := start(t)
-	set(f.Admin, "main.leaf", "--log", "{name}")
-	set(f.Admin, "handler-panic", "--log", "{value}")
+	set(f.Admin, "main.leaf", "--log", message)
+	if id := set(f.Admin, "handler-panic", "--log", "{ []any{value}[0] }"); !strings.Contains(f.Admin.Do("breakpoints"), "Breakpoint "+id+": its message takes the slow path") {
+		t.Errorf("nothing says that it is slow: %+v", f.breakpoints())
+	}
 	const rounds, pairs = 4, 6 // most are read, and some are listed unread
 	var hits []api.Hit
 	await := func(count int) {

@@ -27,7 +27,7 @@ func TestQuietLogpointsShareOneBudgetInTheirProcess(t *testing.T) {
 		return f.address != ""
 	})
 	for i := range 10 {
-		set(f.Admin, fmt.Sprint("main.f", i), "--log", "{id}")
+		set(f.Admin, fmt.Sprint("main.f", i), "--log", rig.SlowInt("id"))
 	}
 	passes := 0
 	var hits []api.Hit

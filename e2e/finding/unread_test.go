@@ -34,7 +34,7 @@ func (f *fleet) breakpoints() []api.Breakpoint {
 
 func TestNarrowedBreakpointOwesNothingForItsFlood(t *testing.T) {
 	f := start(t)
-	id := set(f.Admin, "main.leaf", "--log", "{name}")
+	id := set(f.Admin, "main.leaf", "--log", rig.SlowString("name"))
 	for round := range 3 {
 		f.Admin.Do("condition", id, `name != ""`)
 		rig.Until(t, "the flood is past the budget", func() bool {

@@ -16,8 +16,8 @@ import (
 
 func TestAMessageThatWaitedForAReaderKeepsItsOrder(t *testing.T) {
 	f := start(t)
-	set(f.Admin, "main.leaf", "--log", "{name}")
-	set(f.Admin, "main.drip", "--log", "drip")
+	set(f.Admin, "main.leaf", "--log", rig.SlowString("name"))
+	set(f.Admin, "main.drip", "--log", rig.SlowString(`"drip"`))
 	f.Coordinator.Crash()
 	f.sendEach("first")
 	f.send("/flood/a")

@@ -72,7 +72,7 @@ func TestHitsPastTheHostsBudgetAreListedOnce(t *testing.T) {
 func TestFloodOfHitsSlowsTheClockWhileItLasts(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "1")
 	c := countersOn(t, 1)
-	c.breakMany(100, api.BreakpointSpec{Log: "{word}"})
+	c.breakMany(100, api.BreakpointSpec{Log: rig.SlowString("word"), HitCondition: ">= 1"}) // hits with numbers are in no batches, so each is dear to list
 	c.awaitFreeClock()
 	sent := 0
 	rig.Until(t, "the brake is on", func() bool {

@@ -31,7 +31,7 @@ func TestStatusNamesWhoseWorkCostsTheFleetTime(t *testing.T) {
 	}
 
 	for range 100 {
-		rig.Must(api.Break.Call(t.Context(), bob.API(), api.BreakpointSpec{Group: "counter", Location: "main.serve", Log: "{word}"}))
+		rig.Must(api.Break.Call(t.Context(), bob.API(), api.BreakpointSpec{Group: "counter", Location: "main.serve", Log: rig.SlowString("word"), HitCondition: ">= 1"}))
 	}
 	ada.Do("break", "counter", "main.serve", "--capture", "--if", `word == "never"`)
 	rig.Until(t, "the flood is charged to its owner", func() bool {

@@ -12,7 +12,7 @@ import (
 func TestThreadOfSeveralHitsGoesOnAfterItsAgentIsKilled(t *testing.T) {
 	c := startCounters(t)
 	host := c.Hosts[0]
-	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	c.Admin.Do("break", "counter", "main.serve", "--log", rig.SlowString("word"))
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
 	c.Admin.Do("break", "counter", "main.serve")
 	reply := c.send(0, "parked", "")

@@ -39,7 +39,7 @@ func TestPassesWaitForAReader(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCounters(t)
-			c.Admin.Do("break", "counter", "main.serve", "--log", "saw {word}")
+			c.Admin.Do("break", "counter", "main.serve", "--log", "saw "+rig.SlowString("word"))
 			c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", needsReader)
 			c.Admin.Do("break", "counter", "main.serve", "--capture")
 			agent := rig.Must(c.Hosts[0].AgentPID(t.Context()))

@@ -14,7 +14,7 @@ import (
 	"lull.example/lull/internal/inject/trap"
 )
 
-// Hits reach the coordinator in the order of the host's log, so one behind a flood would be seconds late.
+// Passes that have a count, or are undecided, are in no batches. Hits reach the coordinator in the order of the host's log, so one behind a flood of those would be seconds late.
 // A quiet breakpoint's capture is therefore read first, and also sent ahead. The coordinator lists each id once.
 // A quiet logpoint is copied first too, but is listed in its turn.
 
@@ -97,12 +97,12 @@ func (a *hitService) mayGoAhead(hit trap.Hit, hits int) bool {
 // sendAheadOfFlood sends a capture or a snapshot's hit straight to the coordinator, if it would otherwise wait behind many hits.
 // A logpoint's hits keep their order, and a counted capture is stored with its number.
 func (a *hitService) sendAheadOfFlood(record hostapi.HitRecord) {
-	if record.Kind == api.HitSnapshot && !record.AwaitsVerdict() && (a.outbox.IsRationed() || a.outbox.Undelivered() >= floodHits) {
+	if record.Kind == api.HitSnapshot && !record.AwaitsVerdict() && a.outbox.Undelivered() >= floodHits {
 		// It is small, and snapshots have limits of their own. If this fails, it comes in its turn.
 		go func() { _ = a.ahead.send([]hostapi.HitRecord{record}) }()
 	}
 	isCapture := record.Kind == api.HitCapture && record.Stack != nil && record.HitCondition == "" && record.Judgement == hitlog.Judgement{}
-	if !isCapture || a.outbox.IsSeldomRead(record.Breakpoint) {
+	if !isCapture {
 		return
 	}
 	if a.ahead.underWay.Load() < mostAhead && a.ahead.allows(record.Breakpoint, a.outbox.Undelivered() >= floodHits) {

@@ -28,7 +28,6 @@ func (a *host) keepToRation(ctx context.Context) error {
 		if err == nil {
 			failures = 0
 			a.governor.Ration(paces)
-			a.outbox.Ration(paces)
 		} else if failures++; failures >= staleRations {
 			a.governor.MissRation()
 		}

@@ -128,6 +128,8 @@ type Breakpoint struct {
 	OnlyInWindows bool `json:"only_in_windows,omitempty"`
 	// Window, in the reply to a command that has opened one, says for how long a hit is sure to stop the fleet.
 	Window time.Duration `json:"window,omitempty"`
+	// WhySlow says why a logpoint's message takes the slow path in some member: each hit then delays its thread, and a busy line is sampled.
+	WhySlow string `json:"why_slow,omitempty"`
 	// InSession, in a list, says that the session which asks has set it.
 	InSession bool `json:"in_session,omitempty"`
 	// Passes is the count that HitCondition tests, as it was up to a second ago.

@@ -2,31 +2,22 @@ package hitlog
 
 import (
 	"encoding/binary"
-	"reflect"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"lull.example/lull/internal/api"
 )
 
 const (
-	// A bundle is decoded whole to read any hit in it, so it stays small.
-	bundleHits, bundleShapes = 1024, 256
-	// A shape costs as much as hitsLikeShape hits, so a bundle with many shapes may have that many for each.
-	hitsLikeShape = 128
-	// hitsPerShape is how many hits a bundle needs for each shape to be worth making.
-	hitsPerShape = 3
-	// bundledMessageBytes is the longest message of a logpoint's hit that has been read, and yet does not end a bundle.
-	bundledMessageBytes = 1024
 	// hole stands in place of a shape, for hits that have been dropped.
 	hole = -1
+	// maxHole is the most hits that a bundle ever had.
+	maxHole = 1 << 15
 )
 
-// A Bundle packs unread hits that were written one after another. Most hits of a hot line are unread, and differ only in
-// their ids and times. Each hit in a bundle still has its own write and its own index in the list, so a bundle changes
-// only how they are stored and sent. The few messages that were read among those hits are packed with them.
+// A Bundle is how format 4 stored unread hits that were written one after another. None is made any more: see Batch.
+// Each hit in a bundle has its own write and its own index in the list, and is sent as a record of its own.
 type Bundle struct {
 	// Shapes are records with no time, and with ids that lack their numbers.
 	Shapes []Record `json:"shapes"`
@@ -48,51 +39,6 @@ func splitID(id string) (stem string, number uint64, ok bool) {
 	end := strings.LastIndexByte(id, '-') + 1
 	number, err := strconv.ParseUint(id[end:], 10, 63)
 	return id[:end], number, err == nil && id[end] != '0' && !strings.Contains(id, "\x00")
-}
-
-func mayBundle(r *Record) bool {
-	isSmall := r.Kind == api.HitCapture && r.Skipped || r.Kind == api.HitLog && len(r.Message) <= bundledMessageBytes
-	return isSmall && r.Batch == nil && len(r.Stack) == 0 && r.Judgement == Judgement{} &&
-		r.Time.Location() == time.UTC && time.Unix(0, r.Time.UnixNano()).Equal(r.Time)
-}
-
-// packFirst looks at the first records, and returns how many. If those are worth a bundle, it returns that too.
-func packFirst(records []Record) (_ *Bundle, taken int) {
-	var (
-		shapes  []Record
-		members []member
-		shape   Record
-	)
-	for i := range records {
-		stem, number, ok := splitID(records[i].ID)
-		if !ok || !mayBundle(&records[i]) || i >= max(bundleHits, hitsLikeShape*len(shapes)) || i == 0 && !records[i].Skipped {
-			break
-		}
-		shape = records[i]
-		shape.ID, shape.Time = stem, time.Time{}
-		at := indexOfShape(shapes, &shape)
-		if at == bundleShapes {
-			break
-		}
-		if at == len(shapes) {
-			shapes = append(shapes, shape)
-		}
-		members = append(members, member{at, number, records[i].Time.UnixNano(), uint64(i)})
-	}
-	if len(members) < hitsPerShape*max(1, len(shapes)) {
-		return nil, max(1, len(members))
-	}
-	return pack(shapes, members, uint64(len(members))), len(members)
-}
-
-// indexOfShape returns len(shapes) for a new shape.
-func indexOfShape(shapes []Record, shape *Record) int {
-	for i := range shapes {
-		if known := &shapes[i]; known.Breakpoint == shape.Breakpoint && known.ID == shape.ID && known.Message == shape.Message && reflect.DeepEqual(known, shape) {
-			return i
-		}
-	}
-	return len(shapes)
 }
 
 // pack leaves holes in those of so many places that no member has, and leaves out the shapes that none has.
@@ -135,7 +81,7 @@ func (b *Bundle) members() (members []member, places uint64) {
 			fields[i], data = value, data[size:]
 		}
 		switch {
-		case fields[0] == hole && 0 < fields[1] && fields[1] <= bundleShapes*hitsLikeShape:
+		case fields[0] == hole && 0 < fields[1] && fields[1] <= maxHole:
 			places += uint64(fields[1])
 		case 0 <= fields[0] && fields[0] < int64(len(b.Shapes)):
 			m = member{int(fields[0]), m.number + uint64(fields[1]), m.time + fields[2], places}
@@ -152,4 +98,24 @@ func (b *Bundle) record(m member) Record {
 	record.ID += strconv.FormatUint(m.number, 10)
 	record.Time = time.Unix(0, m.time).UTC()
 	return record
+}
+
+// unbundled yields items, with one for each hit in place of a bundle.
+func unbundled(items ...Item) iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		for _, item := range items {
+			if item.Bundle == nil {
+				if !yield(item) {
+					return
+				}
+				continue
+			}
+			members, places := item.Bundle.members()
+			for _, m := range members {
+				if !yield(Item{Number: item.Number - places + 1 + m.place, Record: item.Bundle.record(m)}) {
+					return
+				}
+			}
+		}
+	}
 }

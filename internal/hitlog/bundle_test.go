@@ -54,7 +54,7 @@ func (p *pair) step(random *rand.Rand, hits *int, owners int) (seen []any) {
 			records = append(records, record)
 		}
 		if p.bundles {
-			added = log.Add(tx, "", records...)
+			added = log.addInBundles(tx, records...)
 			break
 		}
 		for _, record := range records {
@@ -65,7 +65,7 @@ func (p *pair) step(random *rand.Rand, hits *int, owners int) (seen []any) {
 		if verb == 8 {
 			heard = Message{} // so that all comes again
 		}
-		added = log.Take(tx, "", Offer(other, "", &heard)).Records()
+		added = log.Take(tx, "", Offer(other, "", &heard))
 	case verb == 9:
 		p.backups = append(p.backups, p.disks[1].Clone())
 	case verb == 10:
@@ -112,18 +112,18 @@ func TestALogWithBundlesAnswersAsOneWithout(t *testing.T) {
 	}
 }
 
-func TestAFloodIsStoredAndSentInBundles(t *testing.T) {
+func TestStoredBundlesAreSentWhole(t *testing.T) {
 	const hits = 3 * messageRecords
 	agent, coordinator := store.Memory{}, store.Memory{}
-	(&Log{roomy, 1}).Add(agent.Tx(), "", unreadHits(1, 1, hits)...)
+	(&Log{roomy, 1}).addInBundles(agent.Tx(), unreadHits(1, 1, hits)...)
 	var added []Record
 	for range 3 {
-		added = append(added, (&Log{roomy, 2}).Take(coordinator.Tx(), "h", Offer(agent.Tx(), "", new(Offer(coordinator.Tx(), "h", nil)))).Records()...)
+		added = append(added, (&Log{roomy, 2}).Take(coordinator.Tx(), "h", Offer(agent.Tx(), "", new(Offer(coordinator.Tx(), "h", nil))))...)
 	}
 	if !reflect.DeepEqual(added, unreadHits(1, 1, hits)) {
 		t.Errorf("%d of %d hits came, or some differ", len(added), hits)
 	}
-	if stored := len(coordinator[string(entries)]); stored != hits/bundleHits+1 {
+	if stored := len(agent[string(entries)]); stored != hits/bundleHits+1 {
 		t.Errorf("they have %d entries", stored)
 	}
 }
@@ -131,19 +131,19 @@ func TestAFloodIsStoredAndSentInBundles(t *testing.T) {
 func TestABundleOfWhichSomeWritesAreKnownAddsTheRest(t *testing.T) {
 	unbundled, bundled, coordinator := store.Memory{}.Tx(), store.Memory{}.Tx(), store.Memory{}.Tx()
 	(&Log{roomy, 1}).Add(unbundled, "", unreadHits(1, 1, 2)...)
-	(&Log{roomy, 1}).Add(bundled, "", unreadHits(1, 1, 9)...)
+	(&Log{roomy, 1}).addInBundles(bundled, unreadHits(1, 1, 9)...)
 	log := Log{Limits{Hits: 1}, 2} // so that only its versions know the first hit
 	log.Take(coordinator, "h", Offer(unbundled, "", &Message{}))
-	if added := log.Take(coordinator, "h", Offer(bundled, "", &Message{})).Records(); !reflect.DeepEqual(added, unreadHits(1, 3, 9)) {
+	if added := log.Take(coordinator, "h", Offer(bundled, "", &Message{})); !reflect.DeepEqual(added, unreadHits(1, 3, 9)) {
 		t.Errorf("got %v", added)
 	}
 }
 
 func TestTheLimitTakesBundledHitsOnlyFromTheOwnerWithTheMost(t *testing.T) {
 	disk, log := store.Memory{}, Log{Limits{Hits: 300}, 1}
-	log.Add(disk.Tx(), "", append(unreadHits(2, 1, 10), unreadHits(1, 11, 100)...)...)
+	log.addInBundles(disk.Tx(), append(unreadHits(2, 1, 10), unreadHits(1, 11, 100)...)...)
 	for from := 101; from < 3000; from += 70 {
-		log.Add(disk.Tx(), "", unreadHits(1, from, from+69)...)
+		log.addInBundles(disk.Tx(), unreadHits(1, from, from+69)...)
 	}
 	var got []Record
 	for _, hit := range (Filter{}).Page(disk.Tx(), api.Cursor{}).Hits {

@@ -98,34 +98,6 @@ func hitAt(tx *store.Tx, index uint64) (entry, bool) {
 	return s.at(index), s != nil
 }
 
-// putBundle stores those of a bundle's writes that come after a number. The stamp is that of its last.
-func (c *change) putBundle(b *Bundle, host string, last Stamp, after uint64) {
-	members, places := b.members()
-	before := last.Number - places
-	if before < after || len(members) == 0 || !c.ids.areNew(b, members) {
-		for _, m := range members {
-			if at := (Stamp{last.Run, before + 1 + m.place}); at.Number > after {
-				c.put(b.record(m), host, at, at)
-			}
-		}
-		return
-	}
-	s := &span{entry{Bundle: b, Writes: []write{{host, last}}}, c.last + 1, c.last + places, members}
-	c.last, c.added = s.last, append(c.added, Item{Bundle: b})
-	for _, m := range members {
-		c.ids.setBundled(b.Shapes[m.shape].ID, m.number, s.first+m.place)
-	}
-	for shape, hits := range b.countShapes(members) {
-		c.tally(shape, hits)
-		c.countHits(shape, hits)
-	}
-	for _, term := range b.termsOf(members) {
-		postings.Put(c.tx, term, s.last, nil)
-	}
-	writes.Put(c.tx, last.Run.on(host), last.Number, s.last)
-	entries.Put(c.tx, s.last, s.entry)
-}
-
 // countShapes returns the shapes of some members, each with how many have it.
 func (b *Bundle) countShapes(members []member) iter.Seq2[*Record, int] {
 	return func(yield func(*Record, int) bool) {

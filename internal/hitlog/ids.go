@@ -2,8 +2,6 @@ package hitlog
 
 import (
 	"encoding/binary"
-	"strconv"
-	"strings"
 
 	"lull.example/lull/internal/base/store"
 )
@@ -71,55 +69,6 @@ func (x *idIndex) setBundled(stem string, number, index uint64) {
 		x.lastKey, x.lastSet, x.changed[key] = key, x.load(key), true
 	}
 	x.lastSet[number%blockSize] = index
-}
-
-// areNew reports whether none of a bundle's hits is in the log, or twice in the bundle.
-func (x *idIndex) areNew(b *Bundle, members []member) bool {
-	var (
-		known   = map[blockKey]*[blockSize]bool{}
-		lastKey blockKey
-		isKnown *[blockSize]bool
-	)
-	for _, m := range members {
-		if key := (blockKey{b.Shapes[m.shape].ID, m.number / blockSize}); isKnown == nil || key != lastKey {
-			if known[key] == nil {
-				known[key] = x.knownIn(key)
-			}
-			lastKey, isKnown = key, known[key]
-		}
-		if isKnown[m.number%blockSize] {
-			return false
-		}
-		isKnown[m.number%blockSize] = true
-	}
-	return true
-}
-
-// knownIn says which of a block's numbers the log has, in bundles or not.
-func (x *idIndex) knownIn(key blockKey) *[blockSize]bool {
-	var isKnown [blockSize]bool
-	for i, index := range x.load(key) {
-		isKnown[i] = index != 0
-	}
-	// Ids sort as text, so the numbers of each length are searched for apart.
-	for low, end := key.at*blockSize, (key.at+1)*blockSize; low < end; {
-		from := strconv.FormatUint(low, 10)
-		high := end - 1
-		if nines, err := strconv.ParseUint(strings.Repeat("9", len(from)), 10, 64); err == nil {
-			high = min(high, nines)
-		}
-		lastID := key.stem + strconv.FormatUint(high, 10)
-		for id := range store.Table[[]byte](indexes).From(x.tx, key.stem+from) {
-			if id > lastID {
-				break
-			}
-			if stem, number, ok := splitID(id); ok && stem == key.stem && number/blockSize == key.at {
-				isKnown[number%blockSize] = true
-			}
-		}
-		low = high + 1
-	}
-	return &isKnown
 }
 
 func (x *idIndex) save() {

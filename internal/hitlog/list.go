@@ -98,7 +98,7 @@ func (f Filter) walk(tx *store.Tx, from uint64, backward bool) iter.Seq2[uint64,
 // searched returns the terms of which an entry must have one. Only its blocks say which trace ids a batch has.
 func (f Filter) searched(rarest []string) []string {
 	if f.Trace != "" {
-		return []string{rarest[0], tracedBatches}
+		return []string{tracedBatches, rarest[0]}
 	}
 	return rarest
 }
@@ -107,7 +107,8 @@ func hasTerms(hit *api.Hit, terms []string) bool {
 	return !slices.ContainsFunc(terms, func(term string) bool { return !slices.Contains(termsOf(hit), term) })
 }
 
-// spans returns the entries that have hits on one side of an index. If there are terms, it returns those that have any.
+// spans returns the entries that have hits on one side of an index. If there are terms, it returns those that have either.
+// No entry has both, and few have the second.
 func spans(tx *store.Tx, terms []string, from uint64, backward bool) iter.Seq[*span] {
 	all, posted := entries.After, postings.After
 	if backward {
@@ -115,22 +116,34 @@ func spans(tx *store.Tx, terms []string, from uint64, backward bool) iter.Seq[*s
 		from = max(from, first(entries.After(tx, from-1))+1) // that entry may be a batch that begins earlier
 	}
 	return func(yield func(*span) bool) {
-		from := from
 		if len(terms) == 0 {
 			all(tx, from)(func(index uint64, e entry) bool { return yield(spanOf(index, e)) })
 			return
 		}
-		for {
-			var nearest uint64
-			for _, term := range terms {
-				if index := first(posted(tx, term, from)); index != 0 && (nearest == 0 || index < nearest != backward) {
-					nearest = index
+		load := func(index uint64) bool {
+			e, _ := entries.Get(tx, index)
+			return yield(spanOf(index, e))
+		}
+		var few []uint64
+		for _, term := range terms[1:] {
+			for index := range posted(tx, term, from) {
+				few = append(few, index)
+			}
+		}
+		for index := range posted(tx, terms[0], from) {
+			for ; len(few) > 0 && few[0] < index != backward; few = few[1:] {
+				if !load(few[0]) {
+					return
 				}
 			}
-			if e, found := entries.Get(tx, nearest); !found || !yield(spanOf(nearest, e)) {
+			if !load(index) {
 				return
 			}
-			from = nearest
+		}
+		for _, index := range few {
+			if !load(index) {
+				return
+			}
 		}
 	}
 }

@@ -48,18 +48,10 @@ func (l *Log) Add(tx *store.Tx, host string, records ...Record) (added []Record)
 }
 
 func (l *Log) addIn(change *change, host string, records []Record) (added []Record) {
-	for len(records) > 0 {
-		bundle, taken := packFirst(records)
-		if bundle != nil {
-			change.putBundle(bundle, host, change.nextWrites(host, l.Run, taken), 0)
-		} else {
-			for _, record := range records[:taken] {
-				change.add(host, l.Run, record)
-			}
-		}
-		records = records[taken:]
+	for _, record := range records {
+		change.add(host, l.Run, record)
 	}
-	return change.finish().Records()
+	return change.finish()
 }
 
 // A HostRecord is a record with the host that sent it.
@@ -74,7 +66,7 @@ func (l *Log) AddAll(tx *store.Tx, records []HostRecord) (added []Record) {
 	for _, sent := range records {
 		change.add(sent.Host, l.Run, sent.Record)
 	}
-	return change.finish().Records()
+	return change.finish()
 }
 
 // LastWrite names this run's latest write for a host.
@@ -142,7 +134,7 @@ type change struct {
 	usages  map[string]*usage // of all owners
 	touched map[string]bool
 	written map[string]Stamp // the last write of this run, by host
-	added   Added
+	added   []Record
 	dropped func(*Record, []Stamp) // may be nil; see Watched
 }
 
@@ -185,7 +177,7 @@ func (c *change) put(record Record, host string, at, origin Stamp) (isBest bool)
 		best = s.at(index)
 	} else {
 		c.last += record.places()
-		index, c.added = c.last, append(c.added, Item{Record: record})
+		index, c.added = c.last, append(c.added, record)
 		indexes.Put(c.tx, record.ID, index)
 		if record.Batch != nil {
 			batchIndexes.Put(c.tx, stemOf(record.ID), record.Batch.Last, index)
@@ -232,7 +224,7 @@ func (c *change) tally(record *Record, times int) {
 	}
 }
 
-func (c *change) finish() Added {
+func (c *change) finish() []Record {
 	c.enforceLimits()
 	c.ids.save()
 	for host, last := range c.written {

@@ -145,7 +145,6 @@ func (c *change) dropOldest(index uint64, owner string, most int) int {
 }
 
 // dropUnread drops an owner's unread hits from the oldest entry that has any, and returns how many hits it dropped.
-// A bundle is rewritten each time, so the owner's peers lose theirs in it too, even past what is needed.
 func (c *change) dropUnread(largest *usage, needed int) int {
 	c.touched[largest.Owner] = true
 	s := c.oldestUnread(largest)
@@ -158,10 +157,11 @@ func (c *change) dropUnread(largest *usage, needed int) int {
 		largest.Thinned = s.last - 1
 		return 1
 	}
-	goes, isShared := c.withPeers(s, largest)
 	return c.evictMembers(s, func(m member) bool {
-		needed -= count(goes[m.shape])
-		return goes[m.shape] && (needed >= 0 || isShared)
+		shape := &s.Bundle.Shapes[m.shape]
+		goes := needed > 0 && shape.isUnread() && shape.Owner == largest.Owner
+		needed -= count(goes)
+		return goes
 	})
 }
 
@@ -177,31 +177,6 @@ func (c *change) oldestUnread(used *usage) *span {
 		used.Thinned = index
 	}
 	return nil
-}
-
-// withPeers picks the shapes of an owner's unread hits in a bundle, and those of her peers. It reports whether there are any peers.
-// A peer watches the same line, has at least half as many unread hits in the bundle, and at least half as many hits in the log.
-func (c *change) withPeers(s *span, largest *usage) (picked []bool, hasPeers bool) {
-	type line struct {
-		process, file string
-		number        int
-	}
-	isWatched, unread := map[line]bool{}, map[string]int{}
-	for shape, hits := range s.Bundle.countShapes(s.members) {
-		unread[shape.Owner] += hits * count(shape.isUnread())
-		if shape.Owner == largest.Owner {
-			isWatched[line{shape.ID, shape.File, shape.Line}] = true
-		}
-	}
-	picked = make([]bool, len(s.Bundle.Shapes))
-	for i := range picked {
-		shape := &s.Bundle.Shapes[i]
-		used := c.usages[shape.Owner]
-		isAsLarge := used != nil && 2*used.Hits >= largest.Hits && 2*unread[shape.Owner] >= unread[largest.Owner]
-		picked[i] = isAsLarge && shape.isUnread() && isWatched[line{shape.ID, shape.File, shape.Line}]
-		hasPeers = hasPeers || picked[i] && used != largest
-	}
-	return picked, hasPeers
 }
 
 // evictMembers is dropMembers for hits that leave the log.

@@ -73,7 +73,7 @@ func TestTheLimitThinsSharedBundlesAndKeepsWhatWasRead(t *testing.T) {
 		var added []Record
 		for len(added) < 6*limit {
 			records := crowdsHits(random, len(added), 1+random.IntN(150))
-			(&Log{Limits{Hits: limit, StackBytes: 1 << 20}, 1}).Add(agent.Tx(), "", records...)
+			(&Log{Limits{Hits: limit, StackBytes: 1 << 20}, 1}).addInBundles(agent.Tx(), records...)
 			added = append(added, records...)
 		}
 		isKept := checkKept(t, agent, added)
@@ -103,13 +103,12 @@ func TestTheLimitThinsSharedBundlesAndKeepsWhatWasRead(t *testing.T) {
 	}
 }
 
-func TestABundleFindsAHitThatIsListedAlready(t *testing.T) {
+func TestAHitThatAStoredBundleHasIsNotListedAgain(t *testing.T) {
 	for _, number := range []int{9, 10, 99, 100, 255, 256, 999, 1000, 1023} {
 		t.Run(fmt.Sprint(number), func(t *testing.T) {
 			tx, log := store.Memory{}.Tx(), Log{roomy, 1}
-			log.Add(tx, "", unreadHit(1, 1, number))
-			log.Add(tx, "", unreadHit(1, 1, 10*number+11)) // whose id sorts among the bundle's
-			if added := log.Add(tx, "", unreadHits(1, number-5, number+5)...); len(added) != 10 {
+			log.addInBundles(tx, unreadHits(1, number-2, number)...)
+			if added := log.Add(tx, "", unreadHits(1, number-5, number+7)...); len(added) != 10 {
 				t.Errorf("%d hits are new, want 10", len(added))
 			}
 		})

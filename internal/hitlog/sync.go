@@ -45,11 +45,11 @@ type Part struct {
 }
 
 // An Item is one write. It has the best reading of its hit, which may be from a later one.
-// With a Bundle, it is the writes of those hits instead, which end at Number.
 type Item struct {
-	Number uint64  `json:"n"`
-	Origin Stamp   `json:"origin,omitzero"`
-	Record Record  `json:"record"`
+	Number uint64 `json:"n"`
+	Origin Stamp  `json:"origin,omitzero"`
+	Record Record `json:"record"`
+	// Bundle is only in the backups of earlier releases. The item is then the writes of those hits, which end at Number.
 	Bundle *Bundle `json:"bundle,omitempty"`
 }
 
@@ -75,11 +75,15 @@ func Offer(tx *store.Tx, host string, heard *Message) Message {
 				break
 			}
 			e, _ := entries.Get(tx, index)
-			if e.Bundle != nil {
-				members, _ := e.Bundle.members()
-				load.records += len(members) - 1
+			if e.Bundle == nil {
+				part.Items = append(part.Items, Item{Number: number, Origin: e.Origin, Record: load.Add(e.withStack(tx, index))})
+				continue
 			}
-			part.Items = append(part.Items, Item{number, e.Origin, load.Add(e.withStack(tx, index)), e.Bundle})
+			for item := range unbundled(Item{Number: number, Bundle: e.Bundle}) {
+				if item.Number > part.After {
+					part.Items = append(part.Items, Item{Number: item.Number, Record: load.Add(item.Record)})
+				}
+			}
 		}
 		message.Parts = append(message.Parts, part)
 	}
@@ -102,11 +106,11 @@ func (l *Load) Add(record Record) Record {
 }
 
 // Take stores what a message adds, and returns the hits that are new.
-func (l *Log) Take(tx *store.Tx, host string, message Message) (added Added) {
+func (l *Log) Take(tx *store.Tx, host string, message Message) (added []Record) {
 	return l.takeIn(l.begin(tx), host, message)
 }
 
-func (l *Log) takeIn(change *change, host string, message Message) (added Added) {
+func (l *Log) takeIn(change *change, host string, message Message) (added []Record) {
 	tx := change.tx
 	var early []Item
 	for _, part := range message.Parts {
@@ -114,11 +118,9 @@ func (l *Log) takeIn(change *change, host string, message Message) (added Added)
 		if part.After > have || part.Through <= have {
 			continue // it was meant for another disk, or has come before
 		}
-		for _, item := range part.Items {
+		for item := range unbundled(part.Items...) {
 			at := Stamp{part.Run, item.Number}
-			if item.Bundle != nil {
-				change.putBundle(item.Bundle, host, at, have)
-			} else if item.Number > have && change.put(item.Record, host, at, cmp.Or(item.Origin, at)) && item.Origin != (Stamp{}) {
+			if item.Number > have && change.put(item.Record, host, at, cmp.Or(item.Origin, at)) && item.Origin != (Stamp{}) {
 				early = append(early, item)
 			}
 		}

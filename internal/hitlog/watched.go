@@ -15,7 +15,7 @@ func (w *Watched) Add(tx *store.Tx, host string, records ...Record) (added []Rec
 }
 
 // Take is Log.Take.
-func (w *Watched) Take(tx *store.Tx, host string, message Message) (added Added) {
+func (w *Watched) Take(tx *store.Tx, host string, message Message) (added []Record) {
 	return w.takeIn(w.begin(tx), host, message)
 }
 

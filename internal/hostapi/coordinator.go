@@ -119,7 +119,8 @@ type SkipsStamp struct {
 type Arming struct {
 	Armed   int           `json:"armed,omitempty"`
 	Unarmed []api.Unarmed `json:"unarmed,omitempty"`
-	Warning string        `json:"warning,omitempty"` // why some member's hits may be wrong
+	Warning string        `json:"warning,omitempty"`  // why some member's hits may be wrong
+	WhySlow string        `json:"why_slow,omitempty"` // see api.Breakpoint
 	Faults  []api.Fault   `json:"faults,omitempty"`
 }
 

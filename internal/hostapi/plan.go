@@ -60,6 +60,8 @@ type Plan struct {
 	Line     int    `json:"line,omitempty"`
 	Function string `json:"function,omitempty"`
 	Warning  string `json:"warning,omitempty"`
+	// WhySlow says why some place has no Message, if the breakpoint is a logpoint.
+	WhySlow string `json:"why_slow,omitempty"`
 	// Statement identifies the line across builds.
 	Statement string `json:"statement,omitempty"`
 	// Places has one entry for each generic or inlined copy of the code.

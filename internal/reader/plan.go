@@ -38,7 +38,7 @@ func planOf(p *inspect.Process, goal hostapi.Goal) hostapi.Plan {
 		return hostapi.Plan{Problem: err.Error(), Lacks: errors.As(err, new(*source.NotFoundError))}
 	}
 	return hostapi.Plan{
-		File: found.File, Line: found.Line, Function: found.Function, Warning: found.Warning, Statement: found.Statement,
+		File: found.File, Line: found.Line, Function: found.Function, Warning: found.Warning, WhySlow: found.WhySlow, Statement: found.Statement,
 		Places: found.Places, Depths: found.Depths, Functions: found.Functions, Lines: found.Lines, Ahead: found.Ahead,
 		AgentTests: found.AgentTests, Tests: found.Tests, Sure: found.Sure, Needs: found.Needs,
 	}

@@ -220,7 +220,10 @@ func (a *Armer) Inventory() hostapi.Inventory {
 			switch s, _ := m.Site(id); {
 			case s.Plan != nil:
 				arming.Armed++
-				arming.Warning = max(arming.Warning, s.Plan.Warning)
+				arming.Warning, arming.WhySlow = max(arming.Warning, s.Plan.Warning), max(arming.WhySlow, s.Plan.WhySlow)
+				if intent.Log != "" && arming.WhySlow == "" && !m.Exited.Load() && !m.Traps.TakesNotes() {
+					arming.WhySlow = m.Name + " was started by an earlier lull, and must restart to read messages itself"
+				}
 			case s.Problem == "", m.NotGo, intent.Group == api.AnyGroup && s.Lacks:
 			case s.Problem == trap.ErrExited.Error(), !m.ID.Alive(): // it ended while it was being armed, and misses nothing
 			default:

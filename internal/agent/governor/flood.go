@@ -7,6 +7,7 @@ import (
 
 	"lull.example/lull/internal/agent/brake"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/ratelimit"
 	"lull.example/lull/internal/horizon"
 	"lull.example/lull/internal/hostapi"
 )
@@ -37,7 +38,7 @@ type flood struct {
 	sendUntil time.Time
 	onset     time.Time       // when a breakpoint was last new here, or newly hot
 	passRate  float64         // in a real second, when the clock was last not slowed
-	paidAt    time.Time       // of the debt to a full host's allowance
+	debt      ratelimit.Debt  // to a full host's allowance
 	changers  []hostapi.Payer // whose breakpoints were last added
 }
 
@@ -127,7 +128,7 @@ func (g *Governor) strain() (full, overdrawn bool) {
 	defer g.mu.Unlock()
 	now := g.settle()
 	full = g.brake.Needs(now, g.work(false))
-	return full, full && until(g.flood.paidAt, now) > fullCredit
+	return full, full && g.flood.debt.Owed(now) > fullCredit
 }
 
 // awaitPeriod ends early if the host becomes overdrawn.

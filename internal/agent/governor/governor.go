@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/brake"
+	"lull.example/lull/internal/base/ratelimit"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -71,13 +72,13 @@ type Governor struct {
 
 	mu       sync.Mutex
 	brake    brake.Machine
-	pid      int           // of the service that work was last done on
-	charged  time.Duration // of the agent's CPU time
-	excused  time.Duration // of what it is about to use, or has just used; see Excuse
-	paidAt   time.Time     // of the debt
-	recent   tally         // since the last period
+	pid      int            // of the service that work was last done on
+	charged  time.Duration  // of the agent's CPU time
+	excused  time.Duration  // of what it is about to use, or has just used; see Excuse
+	debt     ratelimit.Debt // of the agent's CPU time
+	recent   tally          // since the last period
 	meanCost time.Duration
-	quiet    time.Time        // when the host's allowance for quiet breakpoints is whole again
+	quiet    ratelimit.Debt   // to the host's allowance for quiet breakpoints
 	accounts map[Key]*account // of the breakpoints that have lately been passed
 	paces    hostapi.Paces
 
@@ -100,14 +101,14 @@ type tally struct {
 }
 
 type account struct {
-	logs       bool
-	asked      time.Time
-	passesPaid time.Time
-	hotUntil   time.Time
-	cpuPaid    time.Time // of its debt to its equal part
-	delayPaid  time.Time
-	notBefore  time.Time
-	effort     float64 // its recent work, in passes listed; see payers
+	logs      bool
+	asked     time.Time
+	passes    ratelimit.Debt
+	hotUntil  time.Time
+	cpu       ratelimit.Debt // to its equal part
+	delay     ratelimit.Debt
+	notBefore time.Time
+	effort    float64 // its recent work, in passes listed; see payers
 	passage
 	ration
 }
@@ -129,7 +130,7 @@ func (g *Governor) Passed(breakpoint Key, at Seat, ago time.Duration) (isQuiet b
 	a := g.account(breakpoint, g.meter.Now())
 	then := a.asked.Add(-ago)
 	most := time.Duration(hotBurst[g.isBusy()]) * time.Second / hotPerSecond
-	if a.passesPaid = owe(a.passesPaid, then, time.Second, hotPerSecond, most); until(a.passesPaid, then) == most {
+	if a.passes.Add(then, time.Second, hotPerSecond, most) {
 		if then.After(a.hotUntil.Add(coolTime)) {
 			g.noteOnset(breakpoint, a.asked)
 		}
@@ -139,7 +140,7 @@ func (g *Governor) Passed(breakpoint Key, at Seat, ago time.Duration) (isQuiet b
 	g.recent.passes++
 	a.effort++
 	g.pid = at.PID
-	return until(a.paid, then) < quietBurst/5
+	return a.allowance.Owed(then) < quietBurst/5
 }
 
 // Admit asks to read a hit. If that is refused, it says how long the breakpoint should stay away.
@@ -180,7 +181,7 @@ func (g *Governor) Delayed(breakpoint Key, delay time.Duration) (wait time.Durat
 			a.notBefore = now.Add(fullHotPeriod)
 		}
 	}
-	a.delayPaid = owe(a.delayPaid, now, delay, allowed.share, allowed.credit+longestWait)
+	a.delay.Add(now, delay, allowed.share, allowed.credit+longestWait)
 	return g.wait(a, now)
 }
 
@@ -192,11 +193,6 @@ func (g *Governor) Postpone(breakpoint Key, wait time.Duration) {
 	if a := g.account(breakpoint, now); wait > a.notBefore.Sub(now) {
 		a.notBefore = now.Add(min(wait, longestWait))
 	}
-}
-
-// owe adds to a debt that would be paid at some time, and returns the new time.
-func owe(paidAt, now time.Time, cost time.Duration, share float64, most time.Duration) time.Time {
-	return now.Add(min(most, until(paidAt, now)+time.Duration(float64(cost)/share)))
 }
 
 func until(t, now time.Time) time.Duration {
@@ -213,8 +209,9 @@ func (g *Governor) settle() (now time.Time) {
 	forgiven := min(cpu-g.charged, g.excused)
 	g.excused -= forgiven
 	if used := cpu - g.charged - forgiven; g.flood.watching.Load() && !onlySending {
-		g.paidAt, g.recent.cpu = owe(g.paidAt, now, used, allowed.share*g.cores(), allowed.credit*5/4), g.recent.cpu+used
-		g.flood.paidAt = owe(g.flood.paidAt, now, used, fullShare*g.cores(), 2*fullCredit)
+		g.recent.cpu += used
+		g.debt.Add(now, used, allowed.share*g.cores(), allowed.credit*5/4)
+		g.flood.debt.Add(now, used, fullShare*g.cores(), 2*fullCredit)
 	}
 	g.charged = cpu
 	return now
@@ -229,11 +226,11 @@ func (g *Governor) charge(a *account, now time.Time) {
 		if a.logs {
 			cost /= partsPerPass
 		}
-		g.quiet = owe(g.quiet, now, cost, hostQuietPerSecond, hostQuietBurst)
+		g.quiet.Add(now, cost, hostQuietPerSecond, hostQuietBurst)
 	}
-	if g.recent.works++; until(g.paidAt, now) > allowed.credit/2 {
+	if g.recent.works++; g.debt.Owed(now) > allowed.credit/2 {
 		part := allowed.share * g.cores() / 2 / float64(len(g.accounts))
-		a.cpuPaid = owe(a.cpuPaid, now, g.meanCost, part, 10*longestWait)
+		a.cpu.Add(now, g.meanCost, part, 10*longestWait)
 	}
 }
 
@@ -241,8 +238,8 @@ func (g *Governor) wait(a *account, now time.Time) time.Duration {
 	if g.isQuiet(a, now) {
 		return until(a.notBefore, now)
 	}
-	wait := min(until(a.cpuPaid, now)-ownCredit, until(g.paidAt, now)-g.cpuAllowance().credit/2)
-	if wait = max(wait, until(a.delayPaid, now)-delayAllowed[g.isBusy()].credit, until(a.notBefore, now)); wait > 0 {
+	wait := min(a.cpu.Owed(now)-ownCredit, g.debt.Owed(now)-g.cpuAllowance().credit/2)
+	if wait = max(wait, a.delay.Owed(now)-delayAllowed[g.isBusy()].credit, until(a.notBefore, now)); wait > 0 {
 		wait = max(wait, retryEach*time.Duration(len(g.accounts)))
 	}
 	return min(wait, longestWait)
@@ -271,13 +268,13 @@ func (g *Governor) review(fleetTime time.Duration) (load float64) {
 	if g.isRationed() { // its reads, and the snapshots of a shared fleet, would cost as much under the brake
 		g.recent.cpu = min(g.recent.cpu, time.Duration(g.recent.passes)*listingCost)
 	}
-	if until(g.paidAt, now) > allowed.credit {
+	if g.debt.Owed(now) > allowed.credit {
 		load = float64(g.recent.cpu) / float64(elapsed) / (max(allowed.share, floodShare) * g.cores())
 	}
 	g.recent, g.excused = tally{began: now}, g.excused/2
 	maps.DeleteFunc(g.accounts, func(_ Key, a *account) bool {
 		a.effort *= effortDecay
-		return now.Sub(a.asked) > 2*longestWait && now.After(a.cpuPaid) && now.After(a.paid)
+		return now.Sub(a.asked) > 2*longestWait && a.cpu.Owed(now) == 0 && a.allowance.Owed(now) == 0
 	})
 	return load
 }

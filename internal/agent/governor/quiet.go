@@ -1,6 +1,10 @@
 package governor
 
-import "time"
+import (
+	"time"
+
+	"lull.example/lull/internal/base/ratelimit"
+)
 
 // On a busy machine each capture is slow, so the measured budgets alone would refuse a person who sends a few
 // requests in a row. A breakpoint is quiet, and exempt from them, while its passes are few and come one at a time.
@@ -33,16 +37,16 @@ type Seat struct {
 type passage struct {
 	last      time.Time
 	lastAt    Seat
-	lastDelay time.Duration // of the last pass that was read
-	paid      time.Time     // when its allowance is whole again
-	logsPaid  time.Time     // likewise, of logBurst
+	lastDelay time.Duration  // of the last pass that was read
+	allowance ratelimit.Debt // of a quiet breakpoint
+	logPasses ratelimit.Debt // likewise, of logBurst
 }
 
 func (p *passage) pass(at Seat, logs bool, now time.Time) {
 	cost := time.Second
 	if logs {
-		p.logsPaid = owe(p.logsPaid, now, cost, logsPerSecond, 2*logBurst)
-		if until(p.logsPaid, now) <= logBurst {
+		p.logPasses.Add(now, cost, logsPerSecond, 2*logBurst)
+		if p.logPasses.Owed(now) <= logBurst {
 			p.last, p.lastAt = now, at
 			p.spend(cost/partsPerPass, now)
 			return
@@ -64,7 +68,7 @@ func (p *passage) serve(now time.Time) { p.spend(time.Second/partsPerPass, now) 
 
 // spend lets the debt pass the allowance, so that a line which stays hot never looks quiet.
 func (p *passage) spend(cost time.Duration, now time.Time) {
-	p.paid = owe(p.paid, now, cost, quietPerSecond, quietBurst+time.Second)
+	p.allowance.Add(now, cost, quietPerSecond, quietBurst+time.Second)
 }
 
 // IsQuiet reports whether a breakpoint is exempt from the host's budgets now.
@@ -76,5 +80,5 @@ func (g *Governor) IsQuiet(breakpoint Key) bool {
 }
 
 func (g *Governor) isQuiet(a *account, now time.Time) bool {
-	return until(a.paid, now) < quietBurst && until(g.quiet, now) < hostQuietBurst-time.Second
+	return a.allowance.Owed(now) < quietBurst && g.quiet.Owed(now) < hostQuietBurst-time.Second
 }

@@ -10,7 +10,7 @@ import (
 
 // In a large fleet, the coordinator gives each busy breakpoint a pace, which keeps all hosts' reads within what it can store.
 
-// listingCost is about the CPU time for one hit that is not read.
+// listingCost is about the most CPU time that one hit takes which is not read.
 const listingCost = 25 * time.Microsecond
 
 // A ration is one breakpoint's part of the fleet's budget. It ends with its account, once the passes have.

@@ -52,17 +52,13 @@ type Outbox struct {
 	standingIn     map[string]bool // the hits that have stand-ins, by id
 	expected       map[int]int     // hits that are on their way to a disk, by breakpoint
 	added, written uint64          // hits that have joined the queue, and that have reached a disk
-	urgent         uint64          // the last of those added that must not wait for others
-	rationed       rationed
 	dropped        dropped
-	flushing       int               // callers that wait for the queue
-	lastUnread     map[int]time.Time // by breakpoint; see mayGather
-	lastWrite      hitlog.Stamp      // of this run
-	delivered      uint64            // how many of this run's writes the coordinator has
-	unsent         map[int]uint64    // by breakpoint, its last write of this run, until the coordinator has that
-	sentEarlier    bool              // the coordinator has all that earlier runs wrote
-	version        uint64            // rises whenever the coordinator's log and this one may have come to differ
-	fleet          string            // whose hits the log is to have
+	lastWrite      hitlog.Stamp   // of this run
+	delivered      uint64         // how many of this run's writes the coordinator has
+	unsent         map[int]uint64 // by breakpoint, its last write of this run, until the coordinator has that
+	sentEarlier    bool           // the coordinator has all that earlier runs wrote
+	version        uint64         // rises whenever the coordinator's log and this one may have come to differ
+	fleet          string         // whose hits the log is to have
 }
 
 // A Watcher follows hits from the host's disk to the coordinator's.
@@ -87,7 +83,7 @@ func Open(db *store.DB, lost *losses.Table) (o *Outbox, err error) {
 	o = &Outbox{db: db, losses: lost, expected: map[int]int{}, standingIn: map[string]bool{}, version: 1}
 	o.log = hitlog.Watched{Log: hitlog.Log{Limits: KeptHits, Run: hitlog.NewRun()}, Dropped: o.noteDropped}
 	o.dropped.unsaved = map[string]trace{}
-	o.lastUnread, o.unsent = map[int]time.Time{}, map[int]uint64{}
+	o.unsent = map[int]uint64{}
 	o.fleet, err = logNames.Load(db, "fleet")
 	return o, errors.Join(err, o.queueStandIns())
 }
@@ -120,24 +116,13 @@ func (o *Outbox) Cancel(breakpoint int) {
 func (o *Outbox) Add(record hostapi.HitRecord, saved func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if hit := (queuedHit{record: record, saved: saved}); !o.keepApart(hit) {
-		o.enqueue(hit, !o.mayGather(&record, time.Now()))
-	}
-}
-
-// enqueue needs the lock.
-func (o *Outbox) enqueue(hit queuedHit, isUrgent bool) {
+	hit := queuedHit{record: record, saved: saved}
 	if o.queued >= queueBytes {
 		hit.record = stripped(hit.record, "no disk had room for it, or kept up")
 	}
 	o.added, o.queued = o.added+1, o.queued+bytesOf(&hit.record)
 	hit.number = o.added
-	o.queue = append(o.queue, hit)
-	wasUrgent := o.urgent > o.written
-	if isUrgent || len(o.queue) >= gatherHits {
-		o.urgent = o.added
-	}
-	if len(o.queue) == 1 || !wasUrgent && o.urgent == o.added {
+	if o.queue = append(o.queue, hit); len(o.queue) == 1 {
 		o.Changed.Broadcast()
 	}
 }
@@ -185,7 +170,6 @@ func (o *Outbox) removeWhenAble(ctx context.Context, remove func(*store.Tx)) {
 
 // Flush waits until the hits that are queued now are on a disk.
 func (o *Outbox) Flush(ctx context.Context) error {
-	defer o.hurry()()
 	var added uint64
 	o.locked(func() { added = o.added })
 	return o.Changed.Until(ctx, func() (done bool) {
@@ -202,7 +186,6 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 		if o.Changed.Until(ctx, o.hasQueued) != nil {
 			return nil
 		}
-		o.gather(ctx)
 		var waiting []queuedHit
 		o.locked(func() { waiting = o.queue })
 		saved := firstWrite(waiting)
@@ -348,11 +331,11 @@ func (o *Outbox) noteUnsent(hits []hostapi.HitRecord) {
 	}
 }
 
-// SendsOnlyOthers reports whether some breakpoints need not wait for a rationed flood, since the coordinator has all their stored hits.
+// SendsOnlyOthers reports whether some breakpoints need not wait for others' floods, since the coordinator has all their stored hits.
 func (o *Outbox) SendsOnlyOthers(match func(breakpoint int) bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.rationed.paces) > 0 && o.sentEarlier && !hasKey(o.unsent, match)
+	return o.sentEarlier && !hasKey(o.unsent, match)
 }
 
 func hasKey[V any](byBreakpoint map[int]V, match func(breakpoint int) bool) bool {
@@ -367,7 +350,7 @@ func hasKey[V any](byBreakpoint map[int]V, match func(breakpoint int) bool) bool
 // Undelivered returns about how many hits are on their way to the coordinator.
 func (o *Outbox) Undelivered() (hits int) {
 	o.locked(func() {
-		hits = len(o.rationed.hits) + len(o.queue) + int(o.lastWrite.Number-min(o.delivered, o.lastWrite.Number))
+		hits = len(o.queue) + int(o.lastWrite.Number-min(o.delivered, o.lastWrite.Number))
 	})
 	return hits
 }
@@ -398,15 +381,10 @@ func (o *Outbox) Touch() {
 
 // AwaitExpected waits until the expected hits of some breakpoints are on a disk.
 func (o *Outbox) AwaitExpected(ctx context.Context, match func(breakpoint int) bool) {
-	areStored := func() (are bool) {
-		o.locked(func() { are = !hasKey(o.expected, match) })
-		return are
-	}
-	if areStored() { // so that other breakpoints' hits go on gathering
-		return
-	}
-	defer o.hurry()()
-	_ = o.Changed.Until(ctx, areStored)
+	_ = o.Changed.Until(ctx, func() (areStored bool) {
+		o.locked(func() { areStored = !hasKey(o.expected, match) })
+		return areStored
+	})
 }
 
 func (o *Outbox) owner() (fleet string) {

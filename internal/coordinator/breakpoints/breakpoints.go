@@ -197,6 +197,7 @@ func (c *Service) describe(id int, intent hostapi.Intent) (api.Breakpoint, error
 	if _, stands := orders.Intents.ByID[id]; stands { // no host has one that has cleared itself
 		breakpoint.Unreached = c.Hosts.Lacking(orders.Roster, id, intent)
 	}
+	breakpoint.WhySlow = arming.WhySlow
 	warnings := append(ofCount, breakpoint.Warning, arming.Warning, warnOfHosts(breakpoint.Unreached))
 	if intent.Disabled {
 		warnings = append(warnings, c.warnOfStillArmed(id))

@@ -16,9 +16,6 @@ const queuedHits = 2000
 // stackBytesPerHit is how many bytes of a stack take as long to store as one hit.
 const stackBytesPerHit = 2 << 10
 
-// bundleBytesPerHit is the same for a bundle's hits, which take about four bytes each.
-const bundleBytesPerHit = 256
-
 // queuedUnlogged is queuedHits for the hits that come outside their hosts' logs. They have a queue of their own, so that
 // they pass a backlog. It is short, or with many hosts they would take the disk from the backlog and from commands.
 const queuedUnlogged = queuedHits / 10
@@ -33,9 +30,6 @@ func (s *Store) awaitRoom(message hitlog.Message) (done func()) {
 	for _, part := range message.Parts {
 		for _, item := range part.Items {
 			weight += weightOf(item.Record)
-			if item.Bundle != nil {
-				weight += int64(len(item.Bundle.Shapes) + len(item.Bundle.Hits)/bundleBytesPerHit)
-			}
 		}
 	}
 	return s.room.enter(weight)

@@ -112,14 +112,12 @@ func (s *Store) Exchange(host string, message hitlog.Message) (hitlog.Message, e
 			return hitlog.Message{}, err
 		}
 		defer s.awaitRoom(message)()
-		var added hitlog.Added
+		var added []hitlog.Record
 		if err := s.db.Update(func(tx *store.Tx) { added = s.log.Take(tx, host, message) }); err != nil {
 			s.refused.Store(source{host: host}, err)
 			return hitlog.Message{}, err
 		}
-		for record, hits := range added.Alike() {
-			s.announceAlike(record, hits)
-		}
+		s.announce(added)
 		s.Forget(host) // if its own disk still refuses some, it says so again
 	}
 	return store.Read(s.db, func(tx *store.Tx) hitlog.Message { return hitlog.Offer(tx, host, &message) })

@@ -24,7 +24,7 @@ func (s *Store) Import(from io.Reader) error {
 		} else if err != nil {
 			return err
 		}
-		if err := s.write(func(tx *store.Tx) []hitlog.Record { return s.log.Take(tx, saved.Host, saved.Message).Records() }); err != nil {
+		if err := s.write(func(tx *store.Tx) []hitlog.Record { return s.log.Take(tx, saved.Host, saved.Message) }); err != nil {
 			return err
 		}
 	}

@@ -5,11 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"lull.example/lull/internal/base/ratelimit"
 	"lull.example/lull/internal/hostapi"
 )
 
 // Each host keeps to a budget of its own, but many hosts together read more than the coordinators can store.
-// So the captures and logpoints that are busy across a large or shared fleet also share one budget. Their other hits are listed unread.
+// So the captures and slow logpoints that are busy across a large or shared fleet also share one budget. Their other hits are listed unread.
 
 const (
 	// readsPerSecond is the fleet's budget, in captures. It is about a fifth of what three coordinators can store.
@@ -22,6 +23,8 @@ const (
 	quietPerSecond, quietBurst = 10, 10 * time.Second
 	// A busy breakpoint is rationed once its hits are partBurst ahead of its part of the budget.
 	partBurst = 2 * time.Second
+	// overdraft is how far a debt may pass those, so that it stays overdrawn through a record's pause.
+	overdraft = 2 * time.Second
 	// hostMemory is how long a host counts as having a breakpoint's hits.
 	hostMemory = 10 * time.Second
 	// rationPeriod is how often the budget is shared out again.
@@ -44,19 +47,8 @@ type demand struct {
 	hosts map[string]time.Time
 	parts int // its part of the budget is one in so many
 	// These are its debts to a quiet breakpoint's allowance, and to its part.
-	quiet, part debt
+	quiet, part ratelimit.Debt
 }
-
-// A debt is the time at which an allowance is whole again.
-type debt struct{ paidAt time.Time }
-
-// add lets the debt pass its credit by a little, so that it stays overdrawn through a record's pause.
-func (d *debt) add(cost, credit time.Duration, now time.Time) {
-	owed := max(0, d.paidAt.Sub(now)) + cost
-	d.paidAt = now.Add(min(owed, credit+2*time.Second))
-}
-
-func (d *debt) exceeds(credit time.Duration, now time.Time) bool { return d.paidAt.Sub(now) > credit }
 
 // note counts a host's new hits.
 func (r *ration) note(host string, news []hostapi.Demand, now time.Time) {
@@ -76,8 +68,8 @@ func (r *ration) note(host string, news []hostapi.Demand, now time.Time) {
 			d.cost /= logsPerCapture
 		}
 		cost := time.Duration(more.Hits) * d.cost
-		d.quiet.add(cost/quietPerSecond, quietBurst, now)
-		d.part.add(cost*time.Duration(d.parts)/readsPerSecond, partBurst, now)
+		d.quiet.Add(now, cost, quietPerSecond, quietBurst+overdraft)
+		d.part.Add(now, cost*time.Duration(d.parts), readsPerSecond, partBurst+overdraft)
 	}
 }
 
@@ -95,7 +87,7 @@ func (r *ration) share(now time.Time) hostapi.Paces {
 		d.parts = 1 + r.busyUsers // what it would get
 		if len(d.hosts) == 0 {
 			delete(r.demands, breakpoint)
-		} else if d.quiet.exceeds(quietBurst, now) {
+		} else if d.quiet.Owed(now) > quietBurst {
 			busy[breakpoint] = d
 			busyOfUser[d.owner]++
 			for host := range d.hosts {
@@ -110,7 +102,7 @@ func (r *ration) share(now time.Time) hostapi.Paces {
 	r.paces, r.busyUsers = hostapi.Paces{}, len(busyOfUser)
 	for breakpoint, d := range busy {
 		d.parts = len(busyOfUser) * busyOfUser[d.owner]
-		if d.part.exceeds(partBurst, now) {
+		if d.part.Owed(now) > partBurst {
 			r.paces[breakpoint] = time.Duration(d.parts*len(d.hosts)) * d.cost / readsPerSecond
 		}
 	}

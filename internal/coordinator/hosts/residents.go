@@ -123,6 +123,7 @@ func (t *Table) Arming(id int, intent hostapi.Intent) hostapi.Arming {
 		}
 		total.Armed += arming.Armed
 		total.Warning = max(total.Warning, arming.Warning) // the same one, in any order
+		total.WhySlow = max(total.WhySlow, arming.WhySlow)
 		total.Unarmed = append(total.Unarmed, arming.Unarmed...)
 		if answered || intent.Disabled {
 			continue

@@ -35,10 +35,13 @@ func hitsCommand() *cobra.Command {
 			return err
 		case !request.Wait:
 			return listHits(in, func(visit func(api.Hit)) ([]string, error) { return client.ListHits(in.ctx, c, request, visit) })
-		case in.json:
-			return client.Hits(in.ctx, c, request, func(hit api.Hit) { _ = in.printJSON(&hit) }) // a closed pipe ends the process by its signal
 		}
-		return client.Hits(in.ctx, c, request, in.out.Hit)
+		out := bufio.NewWriterSize(in.stdout, 64<<10)
+		visit := render.New(out, render.WantsColour(in.cmd.OutOrStdout())).Hit
+		if encoder := newEncoder(out); in.json {
+			visit = func(hit api.Hit) { _ = encoder.Encode(&hit) } // Flush has any error
+		}
+		return client.FollowHits(in.ctx, c, request, visit, out.Flush)
 	})
 }
 

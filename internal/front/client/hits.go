@@ -22,9 +22,10 @@ type sieve struct {
 	// seen has the ids since then. Those of the time before stay too, since the one write that marks a new hit may be lost.
 	seen, seenBefore map[string]bool
 	restarted        bool
+	flush func() error // see FollowHits
 }
 
-func newSieve(limit int) *sieve { return &sieve{limit: limit, seen: map[string]bool{}} }
+func newSieve(limit int) *sieve { return &sieve{limit: limit, seen: map[string]bool{}, flush: func() error { return nil }} }
 
 // ask adds what the sieve needs to a request.
 func (s *sieve) ask(request api.HitsRequest) api.HitsRequest {
@@ -58,6 +59,13 @@ func (s *sieve) covers(writes api.Marks) bool {
 		}
 	}
 	return false
+}
+
+// FollowHits is Hits with request.Wait. It calls flush after each page, and ends if that fails.
+func FollowHits(ctx context.Context, c *rpc.Client, request api.HitsRequest, visit func(api.Hit), flush func() error) error {
+	s := newSieve(rememberedHits)
+	s.flush = flush
+	return s.follow(ctx, c, request, visit)
 }
 
 // Hits passes each hit that a request selects to visit, once and in order.
@@ -102,6 +110,9 @@ func (s *sieve) follow(ctx context.Context, c *rpc.Client, request api.HitsReque
 	page, err := api.GetHits.Call(ctx, c, s.ask(request))
 	for err == nil {
 		s.pass(page, visit)
+		if err := s.flush(); err != nil {
+			return err
+		}
 		request.After, request.Latest, request.Wait = page.Next, 0, true
 		page, err = Retry(ctx, c, api.GetHits, s.ask(request))
 	}

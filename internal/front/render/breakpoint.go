@@ -92,6 +92,9 @@ func Problems(b api.Breakpoint) []string {
 	if b.Warning != "" {
 		problems = append(problems, b.Warning)
 	}
+	if b.WhySlow != "" {
+		problems = append(problems, "its message takes the slow path, so each hit delays its thread, and a busy line is only sampled: "+b.WhySlow)
+	}
 	for _, fault := range b.Faults {
 		problems = append(problems, Fault(fault))
 	}

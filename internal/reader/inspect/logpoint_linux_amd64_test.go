@@ -21,8 +21,8 @@ type logpoints struct {
 // armLog returns why the message takes the slow path, or "".
 func (x logpoints) armLog(location, message string) (whySlow string) {
 	found := must.Get(x.ResolveLog(location, "", message))
-	if strings.Contains(found.Warning, slowMessageWarning) {
-		return found.Warning
+	if found.WhySlow != "" {
+		return found.WhySlow
 	}
 	x.ids++
 	x.messages[x.ids] = message
@@ -105,7 +105,7 @@ func TestTheStubWritesMessagesAsAReaderDoes(t *testing.T) {
 				}
 				for message, why := range map[string]string{"{s.prices}": "map[string]int", "{text+text}": "only a reader", "{n} {nope}": "no variable nope"} {
 					if got := x.armLog(at, message); !strings.Contains(got, why) {
-						t.Errorf("%s has the warning %q, which lacks %q", message, got, why)
+						t.Errorf("%s is slow because %q, which lacks %q", message, got, why)
 					}
 				}
 				x.send(sample)

@@ -34,6 +34,8 @@ type Location struct {
 	AgentTests bool
 	// Warning, if not empty, says why the hits may not be those that were asked for.
 	Warning string
+	// WhySlow, if not empty, says why the stub cannot read the message at some place.
+	WhySlow string
 
 	// Depths has, for the address of each place, the depth of the frame that was asked for: see target.Thread.
 	Depths map[uint64]int
@@ -96,7 +98,7 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 	first := sites[0].Call
 	found := &Location{File: first.File, Line: first.Line, Function: symbols.DisplayName(first.Func.Name), Tests: map[uint64]string{}, Sure: map[uint64]*cond.Expr{}, Needs: map[uint64]image.Needs{}, Depths: map[uint64]int{}, Functions: map[uint64]string{}}
 	found.Statement, found.Note, found.Lines = placed.Statement, placed.Note, map[uint64]hostapi.SourceLine{}
-	hasComputedKey, whySlow := false, ""
+	hasComputedKey := false
 	var inferred inferences
 	for i, site := range sites {
 		inferred.line = inferred.line || p.isLineInferred(s, site)
@@ -140,10 +142,10 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 		}
 		if message != "" && found.Tests[place.PC] == "" {
 			if place.Message, err = p.scopeAt(s, site).compileMessage(parts); err != nil {
-				whySlow = err.Error()
+				found.WhySlow = err.Error()
 			}
 		} else if message != "" {
-			whySlow = "its condition needs a reader"
+			found.WhySlow = "its condition needs a reader"
 		}
 		if found.Ahead = found.Ahead || site.Ahead; site.When != nil {
 			place.Condition = cond.And(site.When, cmp.Or(place.Condition, cond.Const(1)))
@@ -154,16 +156,11 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 	if slices.ContainsFunc(sites, func(site places.Site) bool { return site.MayBeLate }) {
 		found.Warning = strings.TrimPrefix(found.Warning+"; "+lateWarning, "; ")
 	}
-	if whySlow != "" {
-		found.Warning = strings.TrimPrefix(found.Warning+"; "+slowMessageWarning+" ("+whySlow+")", "; ")
-	}
 	if hasComputedKey {
 		found.Warning = strings.TrimPrefix(found.Warning+"; "+computedKeyWarning, "; ")
 	}
 	return found, nil
 }
-
-const slowMessageWarning = "its message takes the slow path, so each hit delays its thread, and a busy line's hits are only sampled"
 
 const computedKeyWarning = "its condition works out a key, so unless it stops the fleet it needs a map that is small enough to copy whole; " +
 	"with a larger map its passes are listed as undecided, so put the key in a variable"

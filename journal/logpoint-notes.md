@@ -1,0 +1,1 @@
+# Logpoint notes
