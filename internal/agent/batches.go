@@ -135,6 +135,11 @@ func (a *hitService) closeBatch(m *members.Member, taken []members.TakenHit) []m
 		r.BusyUntil = a.page.Real() + int64(longestBatchTime)
 	}
 	a.batches.open--
+	for _, line := range b.Lines {
+		if line.First.Note != 0 && line.Hits < busyBatch { // so that it has room in the rings, if another's flood fills those
+			m.Traps.ForgiveBacklog(line.Breakpoint)
+		}
+	}
 	return append(taken, members.TakenHit{Hit: b.First, Closed: b})
 }
 

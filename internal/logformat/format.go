@@ -23,7 +23,7 @@ type Format struct {
 type Part struct {
 	Text   string `json:"text,omitempty"`
 	Source string `json:"source,omitempty"`
-	// A value takes a word first. If that is not zero, it numbers one of the Failures from 1, which is then the whole value.
+	// A value that has Failures takes a word first. If that is not zero, it numbers one of the Failures from 1, which is then the whole value.
 	Failures []string `json:"failures,omitempty"`
 	Value    []Piece  `json:"value,omitempty"`
 	// Width, unless it is zero, is where the value is cut.
@@ -87,7 +87,11 @@ func (f *Format) Write(note []byte) (m Message, goroutine int64, err error) {
 		if m.AddText(part.Text); part.Source == "" {
 			continue
 		}
-		if failure := w.word(); failure > uint64(len(part.Failures)) {
+		var failure uint64
+		if len(part.Failures) > 0 {
+			failure = w.word()
+		}
+		if failure > uint64(len(part.Failures)) {
 			w.isDamaged = true
 		} else if failure > 0 {
 			m.AddValue(part.Source, part.Failures[failure-1], false)

@@ -19,14 +19,14 @@ var sample = Format{Parts: []Part{
 }}
 
 func TestANoteIsWrittenOnlyIfItFitsItsFormat(t *testing.T) {
-	whole := words(9, 0, 6, 'a'|'b'<<8|'c'<<16|'d'<<24, 0, 3, 1<<64-1, 2)
+	whole := words(9, 0, 6, 'a'|'b'<<8|'c'<<16|'d'<<24, 3, 1<<64-1, 2)
 	if m, goroutine, err := sample.Write(whole); m.Text() != "for abcd...+2 more: [-1,2,...+1 more]" || goroutine != 9 || err != nil {
 		t.Errorf("got %q of goroutine %d: %v", m.Text(), goroutine, err)
 	}
-	if m, _, err := sample.Write(words(9, 1, 0, 0)); m.Text() != "for (nil): []" || err != nil {
+	if m, _, err := sample.Write(words(9, 1, 0)); m.Text() != "for (nil): []" || err != nil {
 		t.Errorf("got %q: %v", m.Text(), err)
 	}
-	for _, note := range [][]byte{nil, whole[:len(whole)-8], whole[:len(whole)-1], append(whole, words(0)...), words(9, 2, 0, 0, 0)} {
+	for _, note := range [][]byte{nil, whole[:len(whole)-8], whole[:len(whole)-1], append(whole, words(0)...), words(9, 2, 0, 0)} {
 		if m, _, err := sample.Write(note); !errors.Is(err, ErrDamaged) || m.Text() != "" {
 			t.Errorf("%v gives %q: %v", note, m.Text(), err)
 		}
@@ -35,8 +35,8 @@ func TestANoteIsWrittenOnlyIfItFitsItsFormat(t *testing.T) {
 
 // A service can write over both its formats and its notes.
 func FuzzWrite(f *testing.F) {
-	f.Add(sample.Encode(), words(9, 0, 1, 'a', 0, 1, 5))
-	f.Add(`{"parts":[{"source":"x","width":3,"value":[{"k":7},{"k":11,"n":-1},{"k":9,"cases":[[{"k":6}]]}]}]}`, words(1, 0, 1, 2, 3, 1, 0, 0, 5))
+	f.Add(sample.Encode(), words(9, 0, 1, 'a', 1, 5))
+	f.Add(`{"parts":[{"source":"x","width":3,"value":[{"k":7},{"k":11,"n":-1},{"k":9,"cases":[[{"k":6}]]}]}]}`, words(1, 1, 2, 3, 1, 0, 0, 5))
 	f.Fuzz(func(t *testing.T, encoded string, note []byte) {
 		format, err := Parse(encoded)
 		if err != nil {

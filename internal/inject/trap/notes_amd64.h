@@ -11,6 +11,10 @@ keepNote:
 	MOVQ CX, AX
 	SHLQ $const_noteSizeAt, AX
 	MOVQ AX, frame_noteHead(BP)
+	MOVL $const_noteRingBytes, R11
+	CMPB trigger_backlog(R14), $const_lightBacklog
+	JLS  claimNote
+	SUBL $const_lightNoteBytes, R11
 
 claimNote:
 	// Touch both ends first: once the room is claimed, no fault may leave it empty.
@@ -18,7 +22,7 @@ claimNote:
 	LEAQ (AX)(CX*1), DX
 	MOVQ DX, SI
 	SUBQ noteRing_freed(R10), SI
-	CMPQ SI, $const_noteRingBytes
+	CMPQ SI, R11
 	JGT  noRoomForNote
 	MOVL AX, DI
 	ANDL $(const_noteRingBytes-1), DI

@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
-
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/token"
 )
@@ -22,6 +20,8 @@ const (
 	noNotesYet = 1
 
 	noteRingBytes = 16 << 20
+	// lightNoteBytes of those are kept for the breakpoints that have not filled the ring. See lightBacklog.
+	lightNoteBytes = 1 << 20 //nolint:unused // the stub uses it
 	// A note begins with a word that has its size in the high bits. The stub adds its hit's number last.
 	noteHeadBytes, noteSizeAt = 8, 48
 	// notesPerPass is how many traps count as one in Passes, if all that they did was take notes.
@@ -158,7 +158,7 @@ func (m *mapping) freeNotes() {
 	r.done = done
 	for freed, end := r.freed.Load(), done&^(pageBytes-1); freed < end && end-freed <= noteRingBytes; {
 		size := min(end-freed, noteRingBytes-freed%noteRingBytes)
-		if unix.Fallocate(int(m.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(offsetOf(freed)), int64(size)) != nil {
+		if m.punchHole(offsetOf(freed), size) != nil {
 			if at := uint64(offsetOf(freed)); at+size <= uint64(m.size.Load()) {
 				clear(m.bytes[at : at+size])
 			}

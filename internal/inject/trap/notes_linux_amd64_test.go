@@ -71,7 +71,15 @@ func TestAPassIsAnOrdinaryHitIfItsNoteHasNoRoom(t *testing.T) {
 	x := start(t)
 	x.armNotes(1, texts)
 	x.ask("time", passes)
-	if noted, others := x.checkNotes(texts); noted < noteRingBytes/cond.MaxNoteBytes || others == 0 || noted+others != passes {
+	x.armNotes(2, texts)
+	x.ask("time", lightBacklog)
+	for _, hit := range x.Hits(passes) {
+		if hit.Breakpoint == 2 && hit.Note == 0 {
+			t.Fatalf("a flood has left no room for a quiet logpoint's note: %+v", hit)
+		}
+	}
+	must.Succeed(t, x.Disarm(2))
+	if noted, others := x.checkNotes(texts); noted < noteRingBytes/cond.MaxNoteBytes || others == 0 || noted+others != passes+2*lightBacklog {
 		t.Errorf("with a full ring, %d hits have notes, and %d have none", noted, others)
 	}
 	x.armNotes(1, 2*texts) // only a text of up to 24 bytes fits

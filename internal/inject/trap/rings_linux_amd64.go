@@ -74,7 +74,14 @@ func (m *mapping) freePages(after, through uint64) {
 	if spilled := m.header.spilled.Load(); spilled == 0 || after > spilled+2*MaxSharers {
 		return
 	}
-	for page := (after + 1) / perPage; page < (through+1)/perPage; page++ {
-		_ = unix.Fallocate(int(m.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(r.offset(page*perPage)), pageBytes) // or it stays
+	pages := max(1, uint64(r.length)/perPage)
+	for page, end := (after+1)/perPage, (through+1)/perPage; page < end; {
+		count := min(end-page, pages-page%pages)
+		_ = m.punchHole(r.offset(page*perPage), count*pageBytes) // or it stays
+		page += count
 	}
+}
+
+func (m *mapping) punchHole(at uint32, size uint64) error {
+	return unix.Fallocate(int(m.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(at), int64(size))
 }

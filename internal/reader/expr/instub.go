@@ -100,7 +100,7 @@ type NilPointer struct {
 var errGeneric = errors.New("its type is known only at each call of the generic function")
 
 // InStub compiles an expression, and then a use of its value. The scope has no Image.
-func (s *Scope) InStub(source string, use func(StubValue) *cond.Expr) (compiled InStub, _ error) {
+func (s *Scope) InStub(source string, use func(v StubValue, hasNilPointers bool) *cond.Expr) (compiled InStub, _ error) {
 	e, err := s.Check(source)
 	if err != nil {
 		return compiled, err
@@ -122,13 +122,16 @@ func (s *Scope) InStub(source string, use func(StubValue) *cond.Expr) (compiled 
 	}
 	c := newCompiler(s.Program)
 	c.avoids = len(avoided) > 0
-	compiled.Code = e.avoiding(c.with(e.root, func(x operand) *cond.Expr { x.typ = e.Type; return use(c.stubValue(x)) }), avoided)
 	for n := e.root; len(n.in) > 0 && slices.Contains([]kind{field, deref, index, slice, conversion, call}, n.kind); n = n.in[0] {
 		if n.kind == deref {
 			isNil := cond.Try(e.avoiding(cond.Not(c.word(n.in[0])), avoided), no)
 			compiled.NilPointers = slices.Insert(compiled.NilPointers, 0, NilPointer{isNil, about(n, ErrNilPointer)})
 		}
 	}
+	compiled.Code = e.avoiding(c.with(e.root, func(x operand) *cond.Expr {
+		x.typ = e.Type
+		return use(c.stubValue(x), len(compiled.NilPointers) > 0)
+	}), avoided)
 	if c.undecided || c.leftOut {
 		c.err = cmp.Or(c.err, ErrNotInStub)
 	}

@@ -49,7 +49,7 @@ func (p *Process) Log(hit trap.Hit, message string) (logged logformat.Message, _
 // compileMessage returns what lets the stub read a message, so that its text is as Log would have it. The scope has no process.
 func (s *scope) compileMessage(parts []expr.Part) (_ *trap.Message, err error) {
 	defer recoverInto(&err) // the slow path is still there
-	id, err := s.typed().InStub("runtime.curg.goid", func(v expr.StubValue) *cond.Expr { return cond.NoteWord(v.Bits()) })
+	id, err := s.typed().InStub("runtime.curg.goid", func(v expr.StubValue, _ bool) *cond.Expr { return cond.NoteWord(v.Bits()) })
 	if err != nil {
 		return nil, err
 	}
@@ -82,14 +82,17 @@ var errMayBeFreed = errors.New("its function is done with it, so its memory may 
 func (s *scope) compileValue(part *logformat.Part) (*cond.Expr, error) {
 	var errValue error
 	source := strings.TrimSpace(part.Source)
-	compiled, err := s.typed().InStub(source, func(v expr.StubValue) *cond.Expr {
+	compiled, err := s.typed().InStub(source, func(v expr.StubValue, followsPointers bool) *cond.Expr {
 		var noted values.Noted
 		noted, errValue = values.Note(v, messageLimits.Nest)
 		if basic, isBasic := v.Type.Underlying().(*types.Basic); !isBasic || basic.Info()&types.IsString == 0 {
 			part.Width = messageLimits.Width
 		}
 		part.Value = noted.Pieces
-		return cond.InOrder(cond.NoteWord(cond.Const(0)), noted.Code)
+		if followsPointers {
+			return cond.InOrder(cond.NoteWord(cond.Const(0)), noted.Code)
+		}
+		return noted.Code
 	})
 	if err != nil {
 		return nil, err
