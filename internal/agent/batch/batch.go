@@ -72,7 +72,8 @@ func (b *Batch) Add(hit trap.Hit, ring Ring) (isNewLine bool) {
 		b.values, b.bytes = b.values[len(note.Values):cap(b.values)][:0], b.bytes+len(note.Values)
 	}
 	key := Key{hit.PC, hit.Breakpoint, note.Format, hit.Edition, hit.Outcome, hit.Marks & trap.Unsure}
-	line, isKnown := 0, false
+	var line int
+	var isKnown bool
 	if n := len(b.hits); n > 0 && b.Lines[b.hits[n-1].Head].Key == key {
 		line, isKnown = b.hits[n-1].Head, true
 	} else if line, isKnown = b.byKey[key]; !isKnown {

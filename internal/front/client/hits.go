@@ -22,10 +22,12 @@ type sieve struct {
 	// seen has the ids since then. Those of the time before stay too, since the one write that marks a new hit may be lost.
 	seen, seenBefore map[string]bool
 	restarted        bool
-	flush func() error // see FollowHits
+	flush            func() error // see FollowHits
 }
 
-func newSieve(limit int) *sieve { return &sieve{limit: limit, seen: map[string]bool{}, flush: func() error { return nil }} }
+func newSieve(limit int) *sieve {
+	return &sieve{limit: limit, seen: map[string]bool{}, flush: func() error { return nil }}
+}
 
 // ask adds what the sieve needs to a request.
 func (s *sieve) ask(request api.HitsRequest) api.HitsRequest {
