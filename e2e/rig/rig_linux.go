@@ -68,10 +68,16 @@ func Program(tool, folder string, flags ...string) string {
 	})
 }
 
+// FernhillBin, if it is set, has Fernhill's programs already.
+var FernhillBin string
+
 // Fernhill plans a run of the sample fleet, whose main module is not optimised.
 func Fernhill(t testing.TB, planFlags ...string) fleettest.Fernhill {
 	t.Helper()
 	fernhill := fleettest.Fernhill{Dir: Dir(t), Bin: once("fernhill", func(dir string) string {
+		if FernhillBin != "" {
+			return FernhillBin
+		}
 		return Must(dir, fleettest.BuildFernhill(context.Background(), Lull(), dir, "--debug-main"))
 	})}
 	Check(t, fernhill.Plan(t.Context(), planFlags...))

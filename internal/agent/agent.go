@@ -192,8 +192,10 @@ func (a *agent) open() (err error) {
 	}
 	a.binaries = binaries.Open(a.config.Home.AgentBuilds(), &a.members, func() { a.uplink.InventoryChanged() }, a.neededBuilds)
 	maker := &plans.Maker{Ctx: a.ctx, Book: plans.Open(a.config.Home.Plans()), Uplink: &a.uplink, Binaries: a.binaries, Brake: a.brakeForSymbols, Erase: a.eraseStart}
+	a.checkpoints = a.newCheckpointTaker()
 	a.arming = arming.New(arming.Config{
-		Ctx: a.ctx, Orders: a.orders, Members: &a.members, Uplink: &a.uplink, Counts: a.counts, Losses: a.losses,
+		PrepareCheckpoints: a.prepareCheckpoints,
+		Ctx:                a.ctx, Orders: a.orders, Members: &a.members, Uplink: &a.uplink, Counts: a.counts, Losses: a.losses,
 		Plans: maker, Host: armingHost{a}, PluginDir: a.config.Home.AgentBuilds(),
 	})
 	if a.freezer, err = freeze.Open(a.page.Path()); err != nil {

@@ -51,6 +51,8 @@ func (a *hitService) stop(p *visit) (refusal string) {
 	} else {
 		p.noteRequest(traced, tracePatience)
 	}
+	p.beginSeries(traced)
+	p.series.Await()
 	p.settleDoubt(p.Context(), stopCertainty)
 	announced := p.record
 	announced.NoteDoubt()

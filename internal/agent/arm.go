@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"slices"
 
 	"lull.example/lull/internal/hostapi"
 )
@@ -17,6 +18,7 @@ func (a armingHost) Follow(next hostapi.Orders, newRoster bool) {
 }
 
 func (a armingHost) Prepare(request hostapi.ApplyRequest, added []hostapi.Intent) (done func()) {
+	a.prepareCheckpointsOf(slices.Values(added), a.members.Living())
 	release := a.brakeToArm(added)
 	if host := a.clock.Load(); request.Key != [32]byte{} && host != nil {
 		host.SetKey(request.Key)

@@ -132,6 +132,7 @@ func (g *glance) forkAll(traced *image.Image) error {
 	defer replies.releaseReplies()
 	replies.holdReply(traced.Chain)
 	g.prolongHold(traced.Chain.Request)
+	v.beginSeries(traced)
 	var ownErr error
 	var own sync.WaitGroup
 	own.Go(func() {
@@ -146,6 +147,7 @@ func (g *glance) forkAll(traced *image.Image) error {
 	sighted, err := uplink.Call(g.verdict, &a.uplink, hostapi.Sight, hostapi.Sighting{Name: g.name, At: v.At(), Cost: a.copies.GlanceCost(), Surveyed: surveyed})
 	a.glanceTime.charge(int(v.Breakpoint), sighted.Cost, time.Now())
 	own.Wait()
+	v.series.Await()
 	done(sighted.Waiting)
 	g.isInTime = v.Member.Traps.IsParked(v.Hit) || replies.stillHolds(traced.Chain)
 	if err != nil {
@@ -217,6 +219,7 @@ func (v *visit) endSpentGlance() {
 	if !g.isStarted {
 		return
 	}
+	v.series.Abandon()
 	_, _ = a.copies.DropDump(a.ctx, g.name)
 	go uplink.Call(a.ctx, &a.uplink, hostapi.KeepSighting, hostapi.SightingVerdict{Name: g.name}) //nolint:errcheck // or else the forks expire
 	if next == pass.Capture && g.err == nil {                                                     // its thread has gone on

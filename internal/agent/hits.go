@@ -67,6 +67,12 @@ func (a *hitService) dispatch(m *members.Member, taken *members.TakenHit, visits
 		go a.copySender(sending)
 		return
 	}
+	if hit.Breakpoint == members.CheckpointTrap {
+		waiting := a.parked.Add(m, hit)
+		waiting.AfterRelease(func() { a.settle(m, hit) })
+		go a.checkpoints.Take(waiting)
+		return
+	}
 	if members.IsStep(hit.Breakpoint) {
 		p := a.parked.Add(m, hit)
 		p.AfterRelease(func() { a.settle(m, hit) })

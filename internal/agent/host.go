@@ -8,6 +8,7 @@ import (
 
 	"lull.example/lull/internal/agent/arming"
 	"lull.example/lull/internal/agent/binaries"
+	"lull.example/lull/internal/agent/checkpoint"
 	"lull.example/lull/internal/agent/counts"
 	"lull.example/lull/internal/agent/fence"
 	"lull.example/lull/internal/agent/governor"
@@ -46,25 +47,26 @@ type host struct {
 	page   *clock.Page
 	clock  atomic.Pointer[pacer.Host] // nil until the host has been given its id
 
-	freezer   *freeze.Freezer
-	peers     *peers.Circle
-	processes *processes.Keeper
-	orders    *orders.Copy
-	fences    *fence.Keeper
-	session   *session.Session
-	uplink    uplink.Link
-	members   members.Table
-	parked    parked.Set
-	pauses    *pause.Owner
-	steps     *step.Runner
-	counts    *counts.Table
-	losses    *losses.Table
-	arming    *arming.Armer
-	trapBrake hotline.Brake
-	binaries  *binaries.Keeper
-	outbox    *outbox.Outbox
-	governor  *governor.Governor
-	segments  *segment.Store
+	freezer     *freeze.Freezer
+	peers       *peers.Circle
+	processes   *processes.Keeper
+	orders      *orders.Copy
+	fences      *fence.Keeper
+	session     *session.Session
+	uplink      uplink.Link
+	members     members.Table
+	parked      parked.Set
+	pauses      *pause.Owner
+	steps       *step.Runner
+	checkpoints *checkpoint.Taker
+	counts      *counts.Table
+	losses      *losses.Table
+	arming      *arming.Armer
+	trapBrake   hotline.Brake
+	binaries    *binaries.Keeper
+	outbox      *outbox.Outbox
+	governor    *governor.Governor
+	segments    *segment.Store
 }
 
 func (a *host) describe(p *parked.Thread, intent hostapi.Intent, plan *hostapi.Plan) hostapi.HitRecord {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lull.example/lull/internal/agent/checkpoint"
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/parked"
@@ -64,8 +65,9 @@ type visit struct {
 	glance      *glance // nil unless it may yet be a snapshot with no pause
 	whyNoGlance string
 	hadGlance   bool
-	missed      string // why it cannot stop the fleet, if it should
-	failsAlways bool   // its snapshot has failed, as the next pass's would
+	missed      string                // why it cannot stop the fleet, if it should
+	series      *checkpoint.Beginning // nil unless its request has been marked for checkpoints
+	failsAlways bool                  // its snapshot has failed, as the next pass's would
 }
 
 // begin sees a pass through. The plan is nil if the process has gone, and none was kept.
@@ -295,6 +297,7 @@ func (v *visit) miss(why string) {
 
 func (v *visit) stop() {
 	if refusal := v.hits.stop(v); refusal != "" {
+		v.series.Abandon()
 		v.record.Kind = api.HitCapture
 		v.state.Refused(refusal)
 		return

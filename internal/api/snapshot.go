@@ -20,13 +20,14 @@ const MaxRecord = 1000
 
 // A Snapshot is a hit whose processes were kept.
 type Snapshot struct {
-	Hit   Hit `json:"hit"`
-	Steps int `json:"steps"`
-	// Checkpoints counts those that its request has.
-	Checkpoints int      `json:"checkpoints,omitempty"`
-	Processes   []string `json:"processes"`
-	Builds      []string `json:"builds"`
-	Bytes       int64    `json:"bytes"` // of one copy, without what it shares with earlier snapshots
+	Hit       Hit      `json:"hit"`
+	Steps     int      `json:"steps"`
+	Processes []string `json:"processes"`
+	Builds    []string `json:"builds"`
+	Bytes     int64    `json:"bytes"` // of one copy, without what it shares with earlier snapshots
+	// Checkpoints counts those that its request has. DelayMS is then the fleet time for which the request waited, for those and for the snapshot.
+	Checkpoints int     `json:"checkpoints,omitempty"`
+	DelayMS     float64 `json:"delay_ms,omitempty"`
 	// Paused says that its processes were copied in one pause. Otherwise each is of its own moment, while the request waited.
 	Paused bool `json:"paused"`
 	// HeldMS is the real time from the announcement of its hit until every host ran again. It is 0 for a kept stop, and if the fleet ran.

@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/breakpoints"
+	"lull.example/lull/internal/coordinator/checkpoints"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/costs"
 	"lull.example/lull/internal/coordinator/counts"
@@ -83,6 +84,7 @@ type coordinator struct {
 	pauses      *pauses.Service
 	steps       *steps.Service
 	taking      *taking.Service
+	checkpoints *checkpoints.Service
 	requests    *requests.Service
 	sources     *sources.Service
 	admin       *admin.Service
@@ -122,10 +124,11 @@ func (c *coordinator) wire() {
 		Windows: c.windows, Reach: c.reach, Stacks: c.stacks, Breakpoints: c.breakpoints, Steps: c.steps, IdleLimit: cmp.Or(c.member.config.IdleLimit, defaultIdleLimit),
 		MaxLag: c.member.config.MaxLag,
 	}
+	c.checkpoints = &checkpoints.Service{Ctx: c.ctx, Hosts: c.hosts, Reach: c.reach}
 	c.taking = &taking.Service{
 		Ctx: c.ctx, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs, Audit: c.audit,
 		Segments: c.segments, Counts: c.counts, Clock: c.clock, Floor: c.floor, Reach: c.reach, Stacks: c.stacks, Backlog: &c.backlog, Review: c.breakpoints.ReviewSnapshot,
-		Sources: c.sourceFiles, AwaitSource: func(ctx context.Context, build string) error { return c.sources.Await(ctx, c.ctx, build) },
+		Checkpoints: c.checkpoints, Sources: c.sourceFiles, AwaitSource: func(ctx context.Context, build string) error { return c.sources.Await(ctx, c.ctx, build) },
 	}
 	c.requests = &requests.Service{Orders: c.orders, Hosts: c.hosts, Reach: c.reach, Floor: c.floor, Stacks: c.stacks, Clock: c.clock, Taking: c.taking}
 	c.pauses.KeepPause = c.requests.KeepPause

@@ -166,14 +166,15 @@ type LegMove uint8
 
 // A leg is the part of a step that one goroutine makes. The first four moves begin one.
 const (
-	FromHit   LegMove = iota // a step of some Kind, from a parked Hit
-	ToHandler                // from the one of Goroutines, which has taken a marked call, to its handler
-	ToCaller                 // to where the call that is Link returns
-	ToPlaces                 // to where the followed request, or the one of Goroutines, reaches one of the Places
-	Foresee                  // what the Goroutines wait for; this is of no leg
-	Advance                  // past a Hit of the leg's traps
-	Review                   // a leg whose plan asks for that, and that has had no hit for a while; the answer is Going
-	Renew                    // a leg that has waited long, so that its reader keeps it; the process need not be frozen
+	FromHit    LegMove = iota // a step of some Kind, from a parked Hit
+	ToHandler                 // from the one of Goroutines, which has taken a marked call, to its handler
+	ToCaller                  // to where the call that is Link returns
+	ToPlaces                  // to where the followed request, or the one of Goroutines, reaches one of the Places
+	Foresee                   // what the Goroutines wait for; this is of no leg
+	Advance                   // past a Hit of the leg's traps
+	Review                    // a leg whose plan asks for that, and that has had no hit for a while; the answer is Going
+	Renew                     // a leg that has waited long, so that its reader keeps it; the process need not be frozen
+	ToOwnFrame                // to where the first of the Goroutines that has a frame of the program's own goes on in that
 )
 
 // A LegRequest is one move of a leg. The reader keeps the leg until ReadyLife and StepLimit have passed since its last.

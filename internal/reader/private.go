@@ -10,6 +10,8 @@ import (
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/reader/private"
 	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/target"
 )
 
 // requestOf returns the snapshot that a position is in.
@@ -29,7 +31,22 @@ func (r *reader) requestOf(ctx context.Context, at readerapi.Position) private.R
 		_, err := readingKept(ctx, r, at.Members[i], func(p *inspect.Process, _ hostapi.View) (api.None, error) { return api.None{}, read(p) })
 		return err
 	}
+	request.Checkpoints = at.Checkpoints
+	request.ReadCheckpoint = func(c snapshot.Checkpoint, read func(*inspect.Process) error) error {
+		subject := readerapi.Subject{Process: c.Process, Kept: new(at.Kept)}
+		subject.Kept.Image = c.Image()
+		_, err := readingKept(ctx, r, subject, func(p *inspect.Process, _ hostapi.View) (api.None, error) { return api.None{}, read(p) })
+		return err
+	}
 	return request
+}
+
+func (r *reader) outline(ctx context.Context, about readerapi.About[api.None]) (target.Outline, error) {
+	build, err := r.shelf.get(ctx, target.BuildID(about.Subject.Build))
+	if err != nil {
+		return target.Outline{}, err
+	}
+	return build.Outline()
 }
 
 func (r *reader) stepCopy(ctx context.Context, request readerapi.CopyStepRequest) (readerapi.CopyStep, error) {

@@ -34,6 +34,7 @@ func (r *reader) routes() http.Handler {
 	readerapi.Workers.Handle(mux, limit, r.guard, r.workers)
 	readerapi.PlanLeg.Handle(mux, limit, r.guard, r.planLeg)
 	readerapi.StepCopy.Handle(mux, limit, r.guard, r.stepCopy)
+	readerapi.Outline.Handle(mux, limit, r.guard, r.outline)
 	readerapi.Roots.Handle(mux, limit, r.guard, r.roots)
 	readerapi.ListSources.Handle(mux, limit, r.guard, r.listSources)
 	readerapi.ImageSegment.Handle(mux, limit, r.guard, inImage(r, (*inspect.Process).AtCopy))

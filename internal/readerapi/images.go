@@ -5,12 +5,14 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
 // Calls from the coordinator to a reader about images, whose processes may be long gone.
 var (
 	Roots        = rpc.NewMethod[About[api.None], image.Roots]("reader/roots")
+	Outline      = rpc.NewMethod[About[api.None], target.Outline]("reader/outline")
 	ImageSegment = rpc.NewMethod[InImage[api.Detail], api.Segment]("reader/image-segment")
 	ImageLocals  = rpc.NewMethod[InImage[api.Place], api.VariableList]("reader/image-locals")
 	ImageEval    = rpc.NewMethod[InImage[EvalRequest], api.Variable]("reader/image-eval")

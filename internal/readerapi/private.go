@@ -3,6 +3,8 @@ package readerapi
 import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/token"
 )
 
 // StepCopy, from the coordinator to a reader, takes a private step.
@@ -21,6 +23,9 @@ type Position struct {
 	LeftOut []api.Process `json:"left_out,omitempty"`
 	// Doubt, if it is not empty, says why no step is certain, as an edge does.
 	Doubt string `json:"doubt,omitempty"`
+	// Checkpoints are those that the user may read. Kept is where each of them is, but for its Image.
+	Checkpoints snapshot.Checkpoints `json:"checkpoints"`
+	Kept        Kept                 `json:"kept"`
 	// User is whose turn the work takes.
 	User string `json:"user"`
 }
@@ -38,4 +43,6 @@ type CopyStep struct {
 	api.CopyStep
 	Path string `json:"path"`
 	In   uint64 `json:"in"`
+	// Caller is the call that the request answers there, or zero.
+	Caller token.Link `json:"caller"`
 }

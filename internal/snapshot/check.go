@@ -14,11 +14,9 @@ func Check(ctx context.Context, file io.ReaderAt, size int64) error {
 		return err
 	}
 	f, checked := File{ReaderAt: file, Cache: new(Cache)}, map[image.Chunk]bool{}
-	for _, moment := range m.Moments {
-		for _, member := range moment.Members {
-			if err := f.checkImage(ctx, member.Image(), checked); err != nil {
-				return err
-			}
+	for member := range m.AllMembers() {
+		if err := f.checkImage(ctx, member.Image(), checked); err != nil {
+			return err
 		}
 	}
 	_, _, err = f.Source(m.Sources, "", "")

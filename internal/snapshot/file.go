@@ -40,8 +40,9 @@ const MaxBlock = 32 << 20
 
 // A Manifest says what a snapshot has.
 type Manifest struct {
-	Owner   string   `json:"owner"`
-	Moments []Moment `json:"moments"`
+	Owner       string      `json:"owner"`
+	Moments     []Moment    `json:"moments"`
+	Checkpoints Checkpoints `json:"checkpoints,omitzero"`
 	// Private marks one that nobody asked for, which only its owner may read.
 	Private bool `json:"private,omitempty"`
 	// Held is how long the fleet waited for it, or 0 if that was stopped anyway.
@@ -123,7 +124,7 @@ func (m Member) Image() image.Chunk {
 	return cmp.Or(m.Whole.Image, m.Own.Image, m.Dump.Chunk(image.Zstd))
 }
 
-// AllMembers returns those of every moment.
+// AllMembers returns those of every moment and of every checkpoint.
 func (m *Manifest) AllMembers() iter.Seq[*Member] {
 	return func(yield func(*Member) bool) {
 		for _, moment := range m.Moments {
@@ -133,6 +134,7 @@ func (m *Manifest) AllMembers() iter.Seq[*Member] {
 				}
 			}
 		}
+		m.Checkpoints.Members()(yield)
 	}
 }
 
@@ -152,18 +154,16 @@ func (m *Manifest) Builds() []string {
 	return m.distinct(func(m Member) (string, bool) { return m.Process.Build, m.Gap == "" || m.Stack != nil })
 }
 
-// Processes returns the names of those that were copied.
+// Processes returns the names of those that were copied, but for checkpoints.
 func (m *Manifest) Processes() []string {
-	return m.distinct(func(m Member) (string, bool) { return m.Process.Name, m.Gap == "" })
+	return (&Manifest{Moments: m.Moments}).distinct(func(m Member) (string, bool) { return m.Process.Name, m.Gap == "" })
 }
 
 func (m *Manifest) distinct(of func(Member) (value string, counts bool)) (list []string) {
 	seen := map[string]bool{}
-	for _, moment := range m.Moments {
-		for _, member := range moment.Members {
-			if value, counts := of(member); counts && !seen[value] {
-				list, seen[value] = append(list, value), true
-			}
+	for member := range m.AllMembers() {
+		if value, counts := of(*member); counts && !seen[value] {
+			list, seen[value] = append(list, value), true
 		}
 	}
 	return list
@@ -275,6 +275,9 @@ func ReadManifest(file io.ReaderAt, size int64) (*Manifest, error) {
 	}
 	if len(m.Moments) == 0 || len(m.Moments) > 1+api.MaxRecord {
 		return nil, fmt.Errorf("%w: it lists %d steps, and a record has at most %d", ErrDamaged, len(m.Moments)-1, api.MaxRecord)
+	}
+	if len(m.Checkpoints.List) > MaxCheckpoints || m.Checkpoints.ArePending {
+		return nil, ErrDamaged
 	}
 	return m, nil
 }

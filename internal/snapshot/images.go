@@ -65,6 +65,9 @@ func (f File) Block(at image.Chunk) ([]byte, error) {
 // Open returns the process whose image is in a chunk.
 func (f File) Open(at image.Chunk) (*target.Copy, error) {
 	m, err := f.image(at)
+	if err == nil && len(m.Memory.Bytes) > 0 && len(m.Memory.Same) == 0 { // as a checkpoint does, it holds its own contents
+		return &target.Copy{Image: m}, nil
+	}
 	return &target.Copy{Image: m, Store: f}, err
 }
 

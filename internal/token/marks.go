@@ -17,8 +17,11 @@ import (
 // A Mark stands for one step. A call has room for only its low byte, which is never zero.
 type Mark uint64
 
+// stepMarks counts the low bytes that are for steps. The others are for series of checkpoints.
+const stepMarks = abi.LullFirstSeries - 1
+
 // MarkOf returns the mark of the step with a number.
-func MarkOf(step uint64) Mark { return Mark(step<<8|(step%255+1)) &^ abi.LullHeirs }
+func MarkOf(step uint64) Mark { return Mark(step<<8|(step%stepMarks+1)) &^ abi.LullHeirs }
 
 // WithHeirs is the mark of a goroutine that passes it on to those that it starts.
 func (m Mark) WithHeirs() Mark { return m | abi.LullHeirs }
@@ -32,7 +35,7 @@ func (m Mark) IsIn(t Token) bool {
 
 // NextStep returns the first number after the last whose mark a call can tell from those of some steps, if there is one.
 func NextStep(last uint64, beside []uint64) uint64 {
-	for step := last + 1; step <= last+255; step++ {
+	for step := last + 1; step <= last+stepMarks; step++ {
 		if !slices.ContainsFunc(beside, func(other uint64) bool { return uint8(MarkOf(other)) == uint8(MarkOf(step)) }) {
 			return step
 		}

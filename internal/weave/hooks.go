@@ -27,11 +27,13 @@ func (files fileSet) has(prefix string) bool {
 func planFor(importPath string, files fileSet) (plan, bool) {
 	switch importPath {
 	case "runtime":
-		return runtimePlan.with(keepHooks...).and(runtimeHandlers).and(channelPlan).and(listingPlan).and(runtimeUploads).withSyscalls(files), true
+		return runtimePlan.with(keepHooks...).and(runtimeHandlers).and(channelPlan).and(checkpointPlan).and(listingPlan).and(runtimeUploads).withSyscalls(files), true
 	case "syscall":
 		return syscallPlan, files.has("syscall_linux_amd64.")
 	case "sync":
-		return plan{added: []string{"sync.go"}}, true
+		return syncPlan, true
+	case "crypto/tls":
+		return tlsPlan, true
 	case "fmt":
 		return fmtPlan, true
 	case "google.golang.org/grpc/status":
@@ -115,6 +117,7 @@ func netPlan() plan {
 		hooks: []hook{
 			{in: "netFD.connect", at: entry, code: shelter}, // so that syscallPlan sees only other libraries' connections
 			{in: "Resolver.exchange", at: entry, code: shelter},
+			{in: "netFD.Read", at: after("Read"), code: "lullPass()"},
 		},
 	}
 	for _, method := range []string{"Read", "readFrom", "readFromInet4", "readFromInet6", "readMsg", "readMsgInet4", "readMsgInet6"} {

@@ -184,7 +184,7 @@ func (p plan) addedSources(importPath string, sibling *source) ([]*source, error
 		errs = append(errs, add(recipe, "added/"+name))
 	}
 	if importPath == "runtime" {
-		for _, name := range []string{"calls.go", "labels.go", "layout.go", "messages.go", "picks.go", "state.go", "tags.go", "wire.go"} {
+		for _, name := range []string{"calls.go", "checkpoints.go", "labels.go", "layout.go", "messages.go", "picks.go", "state.go", "tags.go", "wire.go"} {
 			errs = append(errs, add(abi.Source, name))
 		}
 	}

@@ -28,10 +28,12 @@ type Config struct {
 	Orders  *orders.Copy    // only the Armer sets them
 	Members *members.Table
 	Uplink  *uplink.Link
-	Counts  *counts.Table
-	Losses  *losses.Table
-	Plans   *plans.Maker
-	Host    Host
+	// PrepareCheckpoints, if it is set, readies members for those, if any breakpoint may need that. It waits for a limited time.
+	PrepareCheckpoints func(all ...*members.Member)
+	Counts             *counts.Table
+	Losses             *losses.Table
+	Plans              *plans.Maker
+	Host               Host
 	// PluginDir is for copies of the plugins that members load.
 	PluginDir string
 }

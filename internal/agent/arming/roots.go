@@ -18,6 +18,9 @@ func (a *Armer) PrepareImages(members ...*members.Member) (await func()) {
 	ctx, cancel := context.WithTimeout(a.config.Ctx, rootsPatience)
 	go func() {
 		defer cancel()
+		if a.config.PrepareCheckpoints != nil {
+			go a.config.PrepareCheckpoints(members...)
+		}
 		a.preparing.Lock()
 		defer a.preparing.Unlock()
 		for _, m := range members {

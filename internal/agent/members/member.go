@@ -64,6 +64,8 @@ type Member struct {
 	replaced   map[int]Site // the last that each had before, for hits that are read late
 	until      until
 	stepped    []stepEnd
+
+	checkpointWaits atomic.Uint32 // see CheckpointPark
 }
 
 // Table lists the host's processes. One that has exited stays until its last hit is safe.

@@ -7,11 +7,13 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/token/abi"
 )
 
 // A Site is what came of a breakpoint in one member.
@@ -69,7 +71,7 @@ func (m *Member) DisarmAllBut(wanted map[int]hostapi.Intent) (changed bool) {
 		return changed
 	}
 	for _, id := range m.Traps.Armed() {
-		if _, keep := wanted[int(id)]; keep || IsStep(id) || id == OwnTrap || id == PluginTrap || id == SenderTrap {
+		if _, keep := wanted[int(id)]; keep || IsStep(id) || id == OwnTrap || id == PluginTrap || id == SenderTrap || id == CheckpointTrap {
 			continue
 		}
 		if err := m.Traps.Disable(id); err != nil && !errors.Is(err, trap.ErrExited) {
@@ -215,6 +217,25 @@ const PluginTrap = EntryTrap - 1
 // SenderTrap is where a tagged request sends a message. Nobody sets or clears it either.
 const SenderTrap = EntryTrap - 2
 
+// CheckpointTrap is where a request waits for a checkpoint. Only a goroutine that has been marked for those comes to it.
+const CheckpointTrap = EntryTrap - 3
+
+// CheckpointPark is how long a goroutine waits there for an agent that has not come yet.
+func (m *Member) CheckpointPark() time.Duration {
+	return time.Duration(m.checkpointWaits.Load()) * trap.DefaultParkLimit
+}
+
+// ArmCheckpoints makes that a tenth of the time for which a request may wait in all.
+func (m *Member) ArmCheckpoints(total time.Duration) error {
+	waits := uint8(min(max(1, total/10/trap.DefaultParkLimit), math.MaxUint8))
+	if m.checkpointWaits.Swap(uint32(waits)) == uint32(waits) {
+		return nil
+	}
+	argument := cond.Reg(cond.Register(goruntime.ArgumentRegisters[0]))
+	place := trap.Place{PC: m.Traps.StepEntry(), Condition: cond.Equal(argument, cond.Const(abi.LullCheckpointArgument))}
+	return m.Traps.Arm(trap.Breakpoint{ID: CheckpointTrap, Places: []trap.Place{place}, Mode: trap.Capture, Transient: true, Waits: waits})
+}
+
 // ArmStepEntry lets a marked call stop in a member. No other call passes that
 // trap, so it stays for good, and a step need not arm every process that could
 // get its call. It also clears the steps of an earlier agent.
@@ -232,7 +253,8 @@ func (m *Member) ArmStepEntry() {
 		message := cond.Reg(cond.Register(goruntime.ArgumentRegisters[0]))
 		err = errors.Join(err,
 			m.Traps.Arm(trap.Breakpoint{ID: EntryTrap, Places: []trap.Place{{PC: pc, Condition: cond.Not(message)}}, Transient: true}),
-			m.Traps.Arm(trap.Breakpoint{ID: SenderTrap, Places: []trap.Place{{PC: pc, Condition: message}}, Mode: trap.Capture, Transient: true}))
+			m.Traps.Arm(trap.Breakpoint{ID: SenderTrap, Places: []trap.Place{{PC: pc, Condition: cond.Less(cond.Const(abi.LullCheckpointArgument), message, false)}}, Mode: trap.Capture, Transient: true}),
+			m.ArmCheckpoints(hostapi.DefaultSnapshotWait))
 	}
 	if err != nil && !errors.Is(err, trap.ErrExited) {
 		slog.Warn("steps will not enter this process", "process", m.Name, "error", err)

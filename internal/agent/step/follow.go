@@ -178,7 +178,7 @@ func (r *Runner) enter(p *parked.Thread) {
 		return
 	}
 	chain, err := records.Trace(thread.Registers.G())
-	if err != nil || chain.Token.Caller.IsZero() {
+	if err != nil || chain.Token.Caller.IsZero() || token.Series(chain.Token.Step).IsValid() { // an older build takes that for a step's mark
 		return
 	}
 	// The process is frozen, and its leg planned, while the coordinator says whose step that is.

@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"context"
 	"sync"
 
 	"lull.example/lull/internal/coordinator/snapshots"
@@ -20,6 +21,8 @@ type Readable struct {
 	StackStored sync.Once
 	// Locate says where one of its processes is now. A copy leaves its host only once this gives the file.
 	Locate func(incarnation uint64) (readerapi.Kept, error)
+	// Checkpoints returns those of its request so far. It waits a little for a request that has not ended.
+	Checkpoints func(context.Context) snapshot.Checkpoints
 }
 
 // Show lets a snapshot be read, until hide is called.

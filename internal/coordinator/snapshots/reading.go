@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"os"
 	"slices"
@@ -155,6 +156,30 @@ func (s *Store) Read(name string, at snapshot.Block) ([]byte, error) {
 	return text[:min(at.Size, int64(len(text)))], err
 }
 
+// File returns a snapshot's blocks, for the length of one call. It may be a draft.
+func (s *Store) File(ctx context.Context, k *Kept) snapshot.File {
+	return snapshot.File{ReaderAt: blocksOf{s, k.Name}, Cache: new(snapshot.Cache), Segments: func(at segment.Extent) ([]byte, error) {
+		blocks, err := s.config.Segments.Read(ctx, at)
+		if err != nil {
+			return nil, err
+		}
+		return blocks[0], nil
+	}}
+}
+
+type blocksOf struct {
+	store *Store
+	name  string
+}
+
+func (b blocksOf) ReadAt(buf []byte, offset int64) (int, error) {
+	data, err := b.store.Read(b.name, snapshot.Block{Offset: offset, Size: int64(len(buf))})
+	if err == nil && len(data) < len(buf) {
+		err = io.EOF
+	}
+	return copy(buf, data), err
+}
+
 // Check reads all of a snapshot's file, if it is one, and fails if that is damaged.
 func (s *Store) Check(ctx context.Context, k *Kept) error {
 	if k.fileSize == 0 { // each block is checked as it is exported
@@ -185,6 +210,7 @@ func (s *Store) Export(ctx context.Context, k *Kept, at snapshot.Block) ([]byte,
 	plan := k.export.Load()
 	if plan == nil || at.Offset == 0 {
 		manifest := k.Manifest
+		manifest.Checkpoints = k.Checkpoints.Clone()
 		manifest.Moments = make([]snapshot.Moment, len(k.Moments))
 		for i := range k.Moments {
 			manifest.Moments[i] = *s.Moment(k, i)

@@ -502,6 +502,7 @@ func (s *Store) Keeper() (func(segment.ID) bool, error) {
 func (s *Store) Describe(k *Kept) api.Snapshot {
 	about := api.Snapshot{Hit: s.Moment(k, 0).Hit, Steps: len(k.Moments) - 1, Builds: k.Builds(), HeldMS: float64(k.Held.Microseconds()) / 1000, Expires: k.finished.Add(s.config.Life).UTC()}
 	about.Processes, about.Paused = k.Processes(), !k.Moments[0].Running
+	about.Checkpoints, about.DelayMS = len(k.Checkpoints.List), float64(k.Checkpoints.Delay.Microseconds())/1000
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if about.Bytes = k.size; k.hasSpareHeaps() && s.config.HeapLife < s.config.Life {

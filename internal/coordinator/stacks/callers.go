@@ -2,6 +2,9 @@ package stacks
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -50,9 +53,27 @@ func (c Scene) readStack(ctx context.Context, start hostapi.Start, detail api.De
 	defer cancel()
 	readAt := func(start hostapi.Start) (api.Segment, error) {
 		if part, found := c.lostCaller(start.Link); found {
-			return c.readPart(ctx, part, detail)
+			segment, err := c.readPart(ctx, part, detail)
+			for _, frame := range segment.Frames {
+				c.asEarlier(frame.Locals...)
+			}
+			return segment, err
 		}
 		return ReadIn(ctx, c, readerapi.Segment, start.Incarnation, hostapi.SegmentRequest{Start: start, Detail: detail, Frozen: c.copies.await(ctx, start.Link)})
+	}
+	readCaller := readAt
+	if c.path != "" && !detail.Locals { // each step has the same callers as the one before
+		readCaller = func(start hostapi.Start) (api.Segment, error) {
+			if start.Incarnation == c.Moment.Incarnation {
+				return readAt(start)
+			}
+			segment, err := c.keptCallers.Get(fmt.Sprint(c.snapshotKey(), c.first().Hit.Note, start.Link, detail), func() (api.Segment, error) { return readAt(start) })
+			if errors.Is(err, context.Canceled) && ctx.Err() == nil { // it was another reading's
+				return readAt(start)
+			}
+			segment.Frames = slices.Clone(segment.Frames)
+			return segment, err
+		}
 	}
 	var failures sync.Map // by link, of a snapshot's reader, which is no gap in the snapshot
 	w := &walk[api.Segment]{read: func(link token.Link) (api.Segment, hostapi.Origin) {
@@ -60,7 +81,7 @@ func (c Scene) readStack(ctx context.Context, start hostapi.Start, detail api.De
 		if isKnown {
 			return segment, hostapi.Origin{}
 		}
-		segment, err := readAt(hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link})
+		segment, err := readCaller(hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link})
 		if err == nil && c.knownCallers != nil {
 			c.knownCallers.Store(link, segment)
 		}

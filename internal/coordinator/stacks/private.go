@@ -94,16 +94,20 @@ func (c *Service) privateScene(ctx context.Context, id string) (Scene, error) {
 	if err != nil {
 		return c.liveScene(), s.mayNeedLeftOut(err)
 	}
-	moment := *s.Moment
+	moment := s.withCheckpoints(*s.Moment)
 	moment.Hit, moment.Incarnation, moment.Thread, moment.Callers = s.hitAt(step), step.In, target.Thread{Hit: trap.Hit{Seq: 1}}, nil
-	s.path, s.origin, s.user, s.Moment = path, s.Moment, access.CallerOf(ctx).Name, &moment
+	if err := s.showCallers(ctx, moment, step.Caller); err != nil {
+		return c.liveScene(), err
+	}
+	s.path, s.origin, s.user, s.Moment = path, s.Moment, access.CallerOf(ctx).Name, moment
 	return s, nil
 }
 
 // prepareSteps leaves other groups' processes out of the scene's private steps, so that none of their code runs for the caller.
 // It also finds whether any of those steps can be said to have happened.
 func (s *Scene) prepareSteps(ctx context.Context) (err error) {
-	if s.doubt, err = s.DoubtOf(s.first()); err != nil {
+	s.checkpoints = s.allCheckpoints(ctx)
+	if s.doubt, err = s.DoubtOf(s.withCheckpoints(*s.first())); err != nil {
 		return err
 	}
 	s.groups = access.GroupsOf(ctx)
@@ -116,6 +120,11 @@ func (s Scene) leftOut() (processes []api.Process) {
 	for _, member := range s.first().Members {
 		if member.Gap == "" && !s.groups.Allow(member.Process.Group) {
 			processes = append(processes, member.Process)
+		}
+	}
+	for _, c := range s.checkpoints.List {
+		if !s.groups.Allow(c.Process.Group) && !slices.ContainsFunc(processes, func(p api.Process) bool { return p.Incarnation == c.Process.Incarnation }) {
+			processes = append(processes, c.Process)
 		}
 	}
 	return processes
@@ -137,14 +146,14 @@ func (s Scene) mayNeedLeftOut(err error) error {
 func (s Scene) first() *snapshot.Moment { return cmp.Or(s.origin, s.Moment) }
 
 func (s Scene) snapshotKey() string {
-	return fmt.Sprint(s.Kept.Name, " ", s.first().Hit.ID, " ", s.groups, " ", s.doubt)
+	return fmt.Sprint(s.Kept.Name, " ", s.first().Hit.ID, " ", s.groups, " ", s.doubt, " ", len(s.checkpoints.List), s.checkpoints.ArePending)
 }
 
 func (s Scene) positionKey(path string) [2]string { return [2]string{s.snapshotKey(), path} }
 
 // hitAt adds to what a reader says of a step all that the snapshot's own hit says of the request.
 func (s Scene) hitAt(step readerapi.CopyStep) api.Hit {
-	first, hit, in := s.first().Hit, step.Hit, s.Find(step.In)
+	first, hit, in := s.first().Hit, step.Hit, s.withCheckpoints(*s.first()).Member(step.In).Process
 	hit.ID, hit.Kind = api.WithPath(first.ID, step.Path), api.HitStep
 	hit.Process, hit.Group, hit.Host = in.Name, in.Group, in.Host
 	hit.Breakpoint, hit.Owner, hit.Time, hit.Trace = first.Breakpoint, first.Owner, first.Time, first.Trace
@@ -187,6 +196,10 @@ func (s Scene) firstBuild() target.BuildID {
 func (s Scene) position(user, path string) readerapi.Position {
 	first := s.first()
 	at := readerapi.Position{Snapshot: s.snapshotKey(), Path: path, First: first.Incarnation, In: s.Moment.Incarnation, User: user, LeftOut: s.leftOut(), Doubt: s.doubt}
+	at.Checkpoints, at.Kept = s.allowedCheckpoints(), readerapi.Kept{File: s.Kept.Name}
+	if s.early == nil {
+		at.Kept.Sources = s.Kept.Sources
+	}
 	for _, member := range first.Members {
 		incarnation := member.Process.Incarnation
 		if member.Gap != "" || !s.groups.Allow(member.Process.Group) {

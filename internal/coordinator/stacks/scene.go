@@ -48,6 +48,8 @@ type Scene struct {
 	origin     *snapshot.Moment
 	// groups are the user's, in a scene for private steps. The copy that those steps run has no other group's process.
 	groups api.Groups
+	// checkpoints are all of its request's, in such a scene.
+	checkpoints snapshot.Checkpoints
 	// standstill is the floor's, from before anything in the paused fleet was looked up.
 	standstill uint64
 	// knownCallers, if it is not nil, has the api.Segment of those that need no reading, by link, and gets the others.
@@ -290,7 +292,7 @@ func ReadIn[Request, Reply any](ctx context.Context, s Scene, method rpc.Method[
 		build := s.atPosition(&subject)
 		return readers.Call(ctx, s.Readers, build, method, readerapi.About[Request]{Subject: subject, Request: request})
 	}
-	if s.early == nil {
+	if s.early == nil || s.path != "" && incarnation == s.Moment.Incarnation { // the position says where its own process is
 		return read(readerapi.Kept{File: s.Kept.Name, Image: member.Image(), Sources: s.Kept.Sources})
 	}
 	at, err := s.early.Locate(incarnation)

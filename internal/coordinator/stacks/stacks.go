@@ -57,6 +57,8 @@ type Service struct {
 	Fresh       Fresh
 	keptFrames  memo.Cache[[]api.Frame]
 	positions   memo.Cache[readerapi.CopyStep] // see privateScene
+	callerParts memo.Cache[image.Part]         // see showCallers
+	keptCallers memo.Cache[api.Segment]        // see readStack
 	lastListing atomic.Pointer[time.Time]      // see listWaiters
 	credit      readers.Credit
 	roots       memo.Cache[image.Roots] // by build

@@ -56,7 +56,9 @@ func (c *Service) GetLocals(ctx context.Context, request api.LocalsRequest) (api
 		return stack.locals(ctx, c, frame)
 	}
 	if part, found := stack.in.lostCallerAt(frame.Place); found {
-		return reach.ReadImage(ctx, c.Reach, readerapi.ImageLocals, part, frame.Place)
+		list, err := reach.ReadImage(ctx, c.Reach, readerapi.ImageLocals, part, frame.Place)
+		stack.in.asEarlier(list.Variables...)
+		return list, err
 	}
 	return ReadIn(ctx, stack.in, readerapi.Locals, frame.Place.Incarnation, frame.Place)
 }
@@ -74,7 +76,8 @@ func (c *Service) Eval(ctx context.Context, request api.EvalRequest) (api.Variab
 		return stack.eval(ctx, c, frame, request)
 	}
 	if part, found := stack.in.lostCallerAt(frame.Place); found {
-		return reach.ReadImage(ctx, c.Reach, readerapi.ImageEval, part, question)
+		value, err := reach.ReadImage(ctx, c.Reach, readerapi.ImageEval, part, question)
+		return stack.in.asEarlier(value)[0], err
 	}
 	return ReadIn(ctx, stack.in, readerapi.Eval, frame.Place.Incarnation, question)
 }

@@ -22,6 +22,7 @@ import (
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/blobs"
+	"lull.example/lull/internal/coordinator/checkpoints"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/counts"
 	"lull.example/lull/internal/coordinator/floor"
@@ -224,22 +225,23 @@ func (c *Service) GetSteps(ctx context.Context, request api.HitRequest) (list ap
 
 // A Service takes snapshots. Each one on its way has its own state.
 type Service struct {
-	Ctx       context.Context // ends at shutdown
-	Hosts     *hosts.Table
-	Hits      *hits.Store
-	Counts    *counts.Counts
-	Snapshots *snapshots.Store
-	Segments  *segments.Index
-	Readers   *readers.Pool
-	Recovery  *recovery.Service
-	Blobs     *blobs.Store
-	Sources   builds.Sources
-	Audit     *access.Audit
-	Clock     *clock.Clock
-	Floor     *floor.Floor
-	Reach     *reach.Service
-	Stacks    *stacks.Service
-	Backlog   *backlog.Backlog
+	Ctx         context.Context // ends at shutdown
+	Hosts       *hosts.Table
+	Hits        *hits.Store
+	Counts      *counts.Counts
+	Snapshots   *snapshots.Store
+	Segments    *segments.Index
+	Readers     *readers.Pool
+	Recovery    *recovery.Service
+	Blobs       *blobs.Store
+	Sources     builds.Sources
+	Audit       *access.Audit
+	Clock       *clock.Clock
+	Floor       *floor.Floor
+	Reach       *reach.Service
+	Stacks      *stacks.Service
+	Backlog     *backlog.Backlog
+	Checkpoints *checkpoints.Service
 	// AwaitSource waits for a build's source that is still being copied.
 	AwaitSource func(ctx context.Context, build string) error
 	// Review is breakpoints.Service.ReviewSnapshot.
@@ -299,11 +301,9 @@ func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part 
 	if !stacks.MayRead(ctx, kept) {
 		return part, stacks.ErrPrivate(kept)
 	}
-	for _, moment := range kept.Moments {
-		for _, member := range moment.Members {
-			if groups := access.GroupsOf(ctx); !groups.Allow(member.Process.Group) && (member.Gap == "" || member.Process != api.Process{}) {
-				return part, groups.Refuse("saving a snapshot that has process " + member.Process.Name)
-			}
+	for member := range kept.AllMembers() {
+		if groups := access.GroupsOf(ctx); !groups.Allow(member.Process.Group) && (member.Gap == "" || member.Process != api.Process{}) {
+			return part, groups.Refuse("saving a snapshot that has process " + member.Process.Name)
 		}
 	}
 	if _, again := kept.Savers.Load(who); !again || request.Build == "" && request.Offset == 0 { // no byte leaves without a record

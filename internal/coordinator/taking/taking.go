@@ -11,11 +11,13 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator/backlog"
+	"lull.example/lull/internal/coordinator/checkpoints"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/snapshot"
 )
 
@@ -43,6 +45,10 @@ type taking struct {
 	isRetaken bool        // see review
 	moves     sync.WaitGroup
 	last      sync.Map // of *copied, by incarnation
+
+	wantsCheckpoints bool
+	series           *checkpoints.Share // nil unless its request has those
+	checkpointed     []segment.Receipt  // guarded by the series
 
 	resumed       chan struct{} // closed once its copies may leave their hosts
 	closeReadable func()        // says that it can be read, or never can be before it is stored
@@ -139,6 +145,11 @@ func (t *taking) Store(ctx context.Context, store floor.Store) (api.Hit, error) 
 	defer context.AfterFunc(ctx, t.cancel)()
 	defer t.closeReadable()
 	defer t.forgetStackSoon()
+	if t.isReadEarly() {
+		t.series = t.Checkpoints.Claim(t.job.Hit.At)
+		t.wantsCheckpoints = t.series != nil || t.Reach.Orders.Get().Intents.ByID[t.job.Hit.Breakpoint].Checkpoints
+		defer t.series.Close()
+	}
 	s, isSighted := t.job.Hit.Reading.(*sighting)
 	if isSighted {
 		err := t.copySighted(s)
@@ -196,7 +207,7 @@ func (t *taking) show(g *gathering) (hide func()) {
 	locate := func(incarnation uint64) (readerapi.Kept, error) { return g.members[incarnation].locate(draft) }
 	t.stack = g.stack(moment)
 	t.stacks.Store(t.job.Hit.ID, t.stack)
-	return t.Backlog.Show(&backlog.Readable{Draft: draft, Moment: moment, Stack: t.stack, Locate: locate})
+	return t.Backlog.Show(&backlog.Readable{Draft: draft, Moment: moment, Stack: t.stack, Locate: locate, Checkpoints: t.checkpointsSoon})
 }
 
 func (t *taking) audit(moments []snapshot.Moment) {
@@ -231,7 +242,11 @@ func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
 	if len(kept.Moments) == 0 {
 		return api.Hit{}, errors.New("nothing was copied")
 	}
+	if err := t.addCheckpoints(kept); err != nil {
+		return api.Hit{}, err
+	}
 	first := &kept.Moments[0]
+	ofSteps.note = cmp.Or(ofSteps.note, kept.Checkpoints.Note())
 	t.keepLostCallers(first)
 	replaced := t.Snapshots.Find(t.job.Hit.ID) // a stop may be kept again, with a variable set since
 	kept.Held, kept.Private = t.held, t.job.Kind == api.JobRescue && (replaced == nil || replaced.Private)

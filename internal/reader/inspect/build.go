@@ -70,14 +70,18 @@ func (x *index) Code() (*interp.Program, error) {
 	return code.program, code.err
 }
 
-// offsetOf is an interp.Layout. A struct with no name is found by a global of its type.
+// structureNamed finds a struct with no name by a global of its type. It returns nil if there is neither.
+func (s *tables) structureNamed(name string) godwarf.Type {
+	if typ := s.table.Type(name); typ != nil || s.table.Global(name) == nil {
+		return typ
+	}
+	return s.table.Global(name).Type()
+}
+
+// offsetOf is an interp.Layout.
 func (s *tables) offsetOf(structure, field string) (uint64, bool) {
 	found := s.names.offsets.Get([2]string{structure, field}, func() (found fieldOffset) {
-		typ := s.table.Type(structure)
-		if typ == nil && s.table.Global(structure) != nil {
-			typ = s.table.Global(structure).Type()
-		}
-		found.offset, found.known = expr.Offset(typ, field)
+		found.offset, found.known = expr.Offset(s.structureNamed(structure), field)
 		return found
 	})
 	return found.offset, found.known

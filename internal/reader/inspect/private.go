@@ -5,6 +5,8 @@ import (
 	"go/types"
 	"strings"
 
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/expr"
@@ -49,6 +51,27 @@ func (p *Process) Code() (*interp.Program, error) {
 		return nil, err
 	}
 	return (&index{s, p}).Code()
+}
+
+// Outline returns what a host needs to run the build's code.
+func (b *Build) Outline() (_ target.Outline, err error) {
+	defer recoverInto(&err)
+	s, err := b.load()
+	if err != nil {
+		return target.Outline{}, err
+	}
+	code, err := (&index{tables: s}).Code()
+	if err != nil {
+		return target.Outline{}, err
+	}
+	return code.Outline(func(structure string) (names []string) {
+		if typ, ok := godwarf.ResolveTypedef(s.structureNamed(structure)).(*godwarf.StructType); ok {
+			for _, field := range typ.Field {
+				names = append(names, field.Name)
+			}
+		}
+		return names
+	}), nil
 }
 
 // ChainAtHit returns the chain of a thread that is parked at a breakpoint.
@@ -102,6 +125,7 @@ func (s *scope) judging() func(api.Variable) api.Basis {
 type Spot struct {
 	Addr, Size uint64
 	typ        types.Type
+	isInStack  bool
 }
 
 // SpotOf fails unless every assignment to the variable, or part of one, must write the same memory.
@@ -122,7 +146,7 @@ func (p *Process) SpotOf(place api.Place, source string) (spot Spot, err error) 
 		case len(s.frames) > 0 && (expr.IsTemporary(v.Addr) || e.FirstInferred() != "" && s.still.owner.Stack.Contains(v.Addr)):
 			return fmt.Errorf("the optimised code does not keep %s in one place, so its writes cannot be watched: %s", source, s.frames[0].advice())
 		}
-		spot = Spot{Addr: v.Addr, Size: v.Size(), typ: v.Type}
+		spot = Spot{Addr: v.Addr, Size: v.Size(), typ: v.Type, isInStack: len(s.frames) > 0 && s.still.owner.Stack.Contains(v.Addr)}
 		return nil
 	})
 	return spot, err
@@ -137,4 +161,35 @@ func (p *Process) Describe(spot Spot, name string) (v api.Variable, err error) {
 		return nil
 	})
 	return v, err
+}
+
+// SimpleValues returns, for some of a goroutine's innermost frames of the program's own code, the numbers, booleans and strings that lie in each.
+// The goroutine may be the one at a hit.
+func (p *Process) SimpleValues(g uint64, hit trap.Hit, most int) (frames []map[string]string) {
+	var list []api.Frame
+	if thread, err := p.target.Thread(hit); err == nil && thread.Registers.G() == g {
+		segment, _ := p.AtHit(hit, api.Detail{}) // what cannot be read is not compared
+		list = segment.Frames
+	} else if records, err := p.CallRecords(); err == nil {
+		if chain, err := records.Trace(g); err == nil && len(chain.Goroutines) > 0 {
+			list, _ = p.Frames(chain.Goroutines[0], api.Detail{})
+		}
+	}
+	for _, frame := range list {
+		if frame.Library || frame.Place.G != g || len(frames) == most {
+			continue
+		}
+		simple := map[string]string{}
+		locals, _ := p.Locals(frame.Place)
+		for _, v := range locals {
+			if v.Unavailable || v.Inferred || types.Universe.Lookup(v.Type) == nil || v.Type == "error" || v.Type == "any" || v.Type == "uintptr" {
+				continue
+			}
+			if spot, err := p.SpotOf(frame.Place, v.Name); err == nil && spot.isInStack {
+				simple[v.Name] = v.Value
+			}
+		}
+		frames = append(frames, simple)
+	}
+	return frames
 }

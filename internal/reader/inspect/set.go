@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/reader/machine"
 	"lull.example/lull/internal/reader/stack"
@@ -103,6 +104,14 @@ func (x *setter) missingValue(name string, why error) error {
 // Region implements values.Space.
 func (x *setter) Region(addr uint64) (values.Region, error) {
 	state, err := x.heap.stateOf(addr)
+	if errors.Is(err, image.ErrNotCaptured) { // a checkpoint has one stack, and none of the collector's records
+		switch err = nil; {
+		case x.lifetimes != nil && x.lifetimes.owner.Stack.Contains(addr):
+			state = inStack
+		case addr != 0 && !x.IsInBinary(addr):
+			state = survivor
+		}
+	}
 	switch state {
 	case outsideHeap:
 		return values.Elsewhere, err

@@ -25,6 +25,8 @@ type Copy struct {
 	Ticks uint64
 	// pastMark says that a Run has already stopped before the next instruction.
 	pastMark bool
+	// hasPassed says that the last instruction was a pass.
+	hasPassed bool
 	// Set only during a Run.
 	course  *Course
 	yieldAt int  // a value of work
@@ -191,6 +193,8 @@ const (
 	AtTick
 	AtEdge
 	AfterWrite
+	// AtPass means that a goroutine which has checkpoints has made a pass: the real one may have taken a checkpoint there.
+	AtPass
 	// Idle means that no goroutine can run.
 	Idle
 )
@@ -219,9 +223,11 @@ func (c *Copy) onward() Stop {
 	const faultWork = 10 // so that faults alone cannot go on for ever
 	c.spend(faultWork)
 	course, code, bias := c.course, c.program.modules[0], c.biases[0]
-	for {
+	isPlain := course.IsEdge == nil && course.Watches == nil && course.Marks.all == nil && !c.written
+	for b := (*block)(nil); ; {
 		if !code.isCode(c.r[pc] - bias) {
 			code, bias = c.codeAt(c.r[pc])
+			b = nil
 		}
 		if c.work <= c.yieldAt && course.Yield != nil {
 			if err := course.Yield(); err != nil {
@@ -229,7 +235,11 @@ func (c *Copy) onward() Stop {
 			}
 			c.yieldAt = (c.work - 1) / YieldWork * YieldWork
 		}
-		b := code.block(c.r[pc] - bias)
+		b = code.after(b, c.r[pc]-bias)
+		if isPlain && b.onward == nil && course.Tick-c.Ticks >= uint64(len(b.code)) && c.work >= len(b.code) {
+			c.runPlain(b)
+			continue
+		}
 		for i := range b.code {
 			in := &b.code[i]
 			switch at := c.r[pc]; {
@@ -252,6 +262,10 @@ func (c *Copy) onward() Stop {
 			c.pastMark = false
 			c.Ticks++
 			if c.spend(1); i == 0 && b.onward != nil && b.onward(c) {
+				if c.hasPassed {
+					c.hasPassed = false
+					return AtPass
+				}
 				break
 			}
 			c.r[pc] += uint64(in.length)
@@ -261,4 +275,16 @@ func (c *Copy) onward() Stop {
 			}
 		}
 	}
+}
+
+// runPlain runs a block in which the course has no stop.
+func (c *Copy) runPlain(b *block) {
+	c.pastMark = false
+	for i := 0; i < len(b.code) && !c.switched; i++ {
+		in := &b.code[i]
+		c.Ticks, c.work = c.Ticks+1, c.work-1
+		c.r[pc] += uint64(in.length)
+		in.run(&c.cpu, in)
+	}
+	c.switched = false
 }

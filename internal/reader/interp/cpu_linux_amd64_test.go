@@ -225,7 +225,7 @@ func TestInstructionsAgreeWithTheProcessor(t *testing.T) {
 	}
 	wanted := map[x86asm.Op]int{}
 	for _, op := range slices.Concat(slices.Collect(maps.Keys(integerOperations)), slices.Collect(maps.Keys(floatOperations)),
-		slices.Collect(maps.Keys(vectorOperations)), slices.Collect(maps.Keys(conditionals))) {
+		slices.Collect(maps.Keys(vectorOperations)), slices.Concat(conditionalOps[jumps][:], conditionalOps[moves][:], conditionalOps[sets][:])) {
 		if name := op.String(); name[0] != 'J' && !strings.Contains(name, "FENCE") && !strings.HasPrefix(name, "PREFETCH") { // whole calls test these
 			wanted[op] = *trials
 		}

@@ -53,22 +53,14 @@ type operand struct {
 	value    uint64 // or the displacement
 }
 
-// A block is instructions that run one after another. It never changes.
-type block struct {
-	addr uint64 // in the file
-	hook hook
-	// onward is the hook for a Copy.
-	onward copyHook
-	code   []instruction
-}
-
 const (
 	maxInstruction = 15 // bytes
 	maxBlock       = 64 // instructions
 )
 
 // decodeBlock decodes as far as the first jump. An instruction that cannot be run refuses the call when it is reached.
-func decodeBlock(text []byte) (code []instruction) {
+// It appends them to code, which is empty.
+func decodeBlock(text []byte, code []instruction) []instruction {
 	const ifZero = 2 // see flags.holds
 	var previous x86asm.Op
 	for ends := false; !ends && len(code) < maxBlock && (len(code) == 0 || len(text) >= maxInstruction); {
@@ -84,7 +76,7 @@ func decodeBlock(text []byte) (code []instruction) {
 		case in.a.kind == relative:
 			in.flow = branches
 		}
-		if _, tests := conditionals[op]; tests && previous == x86asm.CMP && in.condition>>1 != ifZero {
+		if kinds[op].tests && previous == x86asm.CMP && in.condition>>1 != ifZero {
 			code[len(code)-1].run = compareOrder
 		}
 		ends, previous = in.flow != goesOn, op
@@ -93,34 +85,87 @@ func decodeBlock(text []byte) (code []instruction) {
 	return slices.Clip(code)
 }
 
-type conditional struct {
-	run       operation
-	condition uint8
-}
+// The three families that test the flags.
+const jumps, moves, sets = 0, 1, 2
 
-// conditionals has the three families that test the flags. The low bits of an opcode are its condition.
-var conditionals = func() map[x86asm.Op]conditional {
-	all := map[x86asm.Op]conditional{}
-	for first, run := range map[byte]operation{0x40: moveIf, 0x80: jumpIf, 0x90: setIf} {
+// conditionalOps has each family by condition, which is the low bits of an opcode.
+var conditionalOps = func() (all [3][16]x86asm.Op) {
+	for family, first := range [...]byte{jumps: 0x80, moves: 0x40, sets: 0x90} {
 		for condition := range uint8(16) {
 			sample, _ := x86asm.Decode([]byte{0x0f, first | condition, 0xc0, 0, 0, 0}, 64)
-			all[sample.Op] = conditional{run, condition}
+			all[family][condition] = sample.Op
 		}
 	}
 	return all
 }()
 
+// A kind says how to run one x86asm.Op: with general registers, or with a vector one.
+type kind struct {
+	run, onVectors operation
+	tests          bool
+	condition      uint8
+}
+
+// kinds is a table by x86asm.Op.
+var kinds [1 << 12]kind
+
+func init() { //nolint:gochecknoinits // the operations lead back to the decoder
+	for op, run := range integerOperations {
+		kinds[op].run = run
+	}
+	for _, operations := range []map[x86asm.Op]operation{vectorOperations, floatOperations} {
+		for op, run := range operations {
+			kinds[op].onVectors = run
+		}
+	}
+	for family, run := range [...]operation{jumps: jumpIf, moves: moveIf, sets: setIf} {
+		for condition, op := range conditionalOps[family] {
+			kinds[op] = kind{run: run, tests: true, condition: uint8(condition)}
+		}
+	}
+}
+
+// decode leaves run nil if it does not know the instruction, in that form.
+func decode(text []byte) (in instruction, op x86asm.Op) {
+	if len(text) >= maxInstruction {
+		op = decodeCommon(text, &in)
+	}
+	if op == 0 {
+		in = instruction{}
+		if op = decodeAny(text, &in); in.flow == leaves {
+			return in, op
+		}
+	}
+	in.locks = in.locks || op == x86asm.SYSCALL || op == x86asm.XCHG && (in.a.kind == inMemory || in.b.kind == inMemory)
+	in.mayAcquire = op == x86asm.MOV && in.b.kind == inMemory && in.b.size >= 4
+	switch known, quick := &kinds[op], quickForm(op, &in); {
+	case op == x86asm.VZEROUPPER:
+		in.run = nothing
+	case isNilCheck(text):
+		in.run = checkNil
+	case quick != nil:
+		in.run = quick
+	case known.run != nil:
+		in.run, in.condition = known.run, known.condition
+	case in.a.kind == vector || in.b.kind == vector:
+		in.run = known.onVectors
+	}
+	return in, op
+}
+
 // zeroUpper is VZEROUPPER, which the decoder takes to be longer than it is.
 var zeroUpper = []byte{0xc5, 0xf8, 0x77}
 
-// decode leaves run nil if it does not know the instruction, in that form.
-func decode(text []byte) (in instruction, _ x86asm.Op) {
+// decodeAny fills in the operands, the prefixes and the length. It gives an instruction that it cannot describe the flow leaves.
+func decodeAny(text []byte, in *instruction) x86asm.Op {
 	if bytes.HasPrefix(text, zeroUpper) {
-		return instruction{run: nothing, length: uint8(len(zeroUpper))}, x86asm.VZEROUPPER
+		in.length = uint8(len(zeroUpper))
+		return x86asm.VZEROUPPER
 	}
+	in.flow = leaves
 	raw, err := x86asm.Decode(text[:min(len(text), maxInstruction)], 64)
-	if err != nil || raw.Op == 0 {
-		return in, 0
+	if err != nil || raw.Op == 0 || int(raw.Op) >= len(kinds) {
+		return 0
 	}
 	in.length = uint8(raw.Len)
 	for _, prefix := range raw.Prefix {
@@ -130,7 +175,7 @@ func decode(text []byte) (in instruction, _ x86asm.Op) {
 		case x86asm.PrefixLOCK:
 			in.locks = true
 		case x86asm.PrefixAddrSize, x86asm.PrefixGS:
-			return in, raw.Op
+			return raw.Op
 		}
 		if prefix.IsVEX() || prefix.IsEVEX() { // what follows is its payload
 			break
@@ -140,23 +185,12 @@ func decode(text []byte) (in instruction, _ x86asm.Op) {
 		for i, o := range []*operand{&in.a, &in.b, &in.c} {
 			var known bool
 			if *o, known = operandOf(&raw, raw.Args[i]); !known || raw.Args[3] != nil || raw.Prefix[0].IsEVEX() {
-				return in, raw.Op
+				return raw.Op
 			}
 		}
 	}
-	in.locks = in.locks || raw.Op == x86asm.SYSCALL || raw.Op == x86asm.XCHG && (in.a.kind == inMemory || in.b.kind == inMemory)
-	in.mayAcquire = raw.Op == x86asm.MOV && in.b.kind == inMemory && in.b.size >= 4
-	if found, ok := conditionals[raw.Op]; ok {
-		in.run, in.condition = found.run, found.condition
-	} else if in.run = integerOperations[raw.Op]; in.run == nil && slices.Contains([]operandKind{in.a.kind, in.b.kind}, vector) {
-		if in.run = floatOperations[raw.Op]; in.run == nil {
-			in.run = vectorOperations[raw.Op]
-		}
-	}
-	if isNilCheck(text) {
-		in.run = checkNil
-	}
-	return in, raw.Op
+	in.flow = goesOn
+	return raw.Op
 }
 
 // isNilCheck recognises the compiler's TESTB AL, (register), which it uses for nothing else.

@@ -12,6 +12,8 @@
 //	memory             the copy
 //	hooks, routines, race   the few functions of the runtime that are not interpreted
 //	copy, copymemory   a Copy, and what can be read of it
+//	outline, ahead     a Copy on a host, which learns what a checkpoint must hold
 //	scheduler, outside, wake   the runtime and the kernel that a Copy has
-//	decode, cpu, integer, float, vector, aes   the processor
+//	decode, common, quick, blocks   its code, ready to run
+//	cpu, integer, float, vector, aes   the processor
 package interp

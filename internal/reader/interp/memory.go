@@ -29,13 +29,18 @@ type page struct {
 	contents
 	fetched bool // the source was asked for all of it
 	written bool
-	savedIn int // the last call that put it in the undo log
+	read    uint64 // a bit for each word
+	savedIn int    // the last call that put it in the undo log
 }
 
 type contents struct {
 	have  [pageSize / 64]uint64 // a bit for each byte, unless it is whole
 	whole bool
 	data  [pageSize]byte
+}
+
+func (p *page) noteRead(start, end uint64) {
+	p.read |= 1<<((end+wordSize-1)/wordSize) - 1<<(start/wordSize)
 }
 
 func (c *contents) has(at uint64) bool { return c.whole || c.have[at/64]>>(at%64)&1 != 0 }
@@ -107,7 +112,7 @@ func (m *memory) readable(addr, size uint64) []byte {
 	if err := m.fill(p, start, end); err != nil {
 		panic(refusal{err})
 	}
-	if m.observe != nil {
+	if p.noteRead(start, end); m.observe != nil {
 		m.observe(addr, end-start, false)
 	}
 	return p.data[start:end]
@@ -117,6 +122,7 @@ func (m *memory) readable(addr, size uint64) []byte {
 func (m *memory) present(addr, size uint64) []byte {
 	p, start := m.page(addr), addr%pageSize
 	if end := start + min(size, pageSize-start); m.fill(p, start, end) == nil {
+		p.noteRead(start, end)
 		return p.data[start:end]
 	}
 	return m.readable(addr, 1)
@@ -211,7 +217,7 @@ func (m *memory) write(buf []byte, addr uint64) {
 // load reads a number of up to eight bytes.
 func (m *memory) load(addr uint64, size uint8) uint64 {
 	if p, at := m.page(addr), addr%pageSize; p.whole && at <= pageSize-wordSize {
-		if m.observe != nil {
+		if p.read |= 1 << (at / wordSize % 64); m.observe != nil {
 			m.observe(addr, uint64(size), false)
 		}
 		return binary.LittleEndian.Uint64(p.data[at:]) & mask(size)

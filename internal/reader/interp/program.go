@@ -10,9 +10,10 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"lull.example/lull/internal/base/memo"
+	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
 )
 
 // A Layout finds a field's offset in one of the build's structs, or with no field the struct's size.
@@ -33,27 +34,25 @@ type module struct {
 	symbols    map[string]uint64 // those in landmarks
 	hooks      map[uint64]hook
 	copyHooks  map[uint64]copyHook
+	outlined   []target.OutlinedSymbol // those that a Copy has a use for
 	// presets and relocations are in order of address.
 	presets     func() []preset
 	relocations func() []elf.Rela64
 
-	// blocks keeps decoded code, each in one of two places. A newer block may take an older one's.
-	blocks [1 << blockBits]atomic.Pointer[block]
+	blocks blockCache
 }
-
-const blockBits = 16
 
 // landmarks are the symbols whose addresses are kept.
 var landmarks = []string{exitSymbol, "runtime.sigpanic", "runtime.getitab", "runtime.text", "runtime.types", "runtime.etypes",
-	"runtime.schedule", "runtime.execute", "runtime.(*timers).check", "runtime.allgs", "runtime.gcphase", "runtime.zerobase"}
+	"runtime.schedule", "runtime.execute", "runtime.(*timers).check", "runtime.allgs", "runtime.gcphase", "runtime.zerobase", "runtime.goroutineReady", token.SeriesSymbol}
 
 const exitSymbol = "runtime.goexit.abi0"
 
 // Open reads the symbols of an executable and of its plugins.
 func Open(layout Layout, files ...io.ReaderAt) (*Program, error) {
-	p := &Program{layout: layout}
+	p := &Program{layout: onlyStructures(layout)}
 	for _, file := range files {
-		m, err := openModule(file)
+		m, err := openModule(file, eachSymbol)
 		if err != nil {
 			return nil, fmt.Errorf("the build's code cannot be run: %w", err)
 		}
@@ -65,7 +64,7 @@ func Open(layout Layout, files ...io.ReaderAt) (*Program, error) {
 // Modules counts the executable and its plugins.
 func (p *Program) Modules() int { return len(p.modules) }
 
-// Landmark returns the address in its file of a module's runtime.text, runtime.types, runtime.etypes or runtime.getitab, or else zero.
+// Landmark returns the address in its file of a module's runtime.text, runtime.types, runtime.etypes, runtime.getitab or token.SeriesSymbol, or else zero.
 func (p *Program) Landmark(module int, name string) uint64 { return p.modules[module].symbols[name] }
 
 // Symbols returns the addresses in its file of the executable's symbols whose names start alike.
@@ -81,7 +80,7 @@ func (p *Program) Symbols(prefix string) map[string]uint64 {
 	})
 }
 
-func openModule(file io.ReaderAt) (*module, error) {
+func openModule(file io.ReaderAt, eachSymbol func(*elf.File, func(name []byte, symbol elf.Sym64)) error) (*module, error) {
 	headers, err := elf.NewFile(file)
 	if err != nil {
 		return nil, err
@@ -89,20 +88,24 @@ func openModule(file io.ReaderAt) (*module, error) {
 	m := &module{file: headers, start: ^uint64(0), symbols: map[string]uint64{}, hooks: map[uint64]hook{}, copyHooks: map[uint64]copyHook{}}
 	var presets []preset
 	err = eachSymbol(headers, func(name []byte, symbol elf.Sym64) {
-		if slices.Contains(landmarks, string(name)) {
+		isUsed, isFunction := slices.Contains(landmarks, string(name)), elf.ST_TYPE(symbol.Info) == elf.STT_FUNC
+		if isUsed {
 			m.symbols[string(name)] = symbol.Value
 		}
-		if elf.ST_TYPE(symbol.Info) == elf.STT_FUNC {
+		if isFunction {
 			found := hookFor(name)
 			if found != nil {
 				m.hooks[symbol.Value] = found
 			}
 			if onward := copyHookFor(name, found); onward != nil {
-				m.copyHooks[symbol.Value] = onward
+				m.copyHooks[symbol.Value], isUsed = onward, true
 			}
 		} else if found, ok := presetFor(name); ok {
 			found.addr, found.size = symbol.Value, symbol.Size
-			presets = append(presets, found)
+			presets, isUsed = append(presets, found), isUsed || !found.onlyInCalls
+		}
+		if isUsed {
+			m.outlined = append(m.outlined, target.OutlinedSymbol{Name: string(name), Addr: symbol.Value, Size: symbol.Size, IsFunction: isFunction})
 		}
 	})
 	if err != nil {
@@ -192,24 +195,3 @@ func (m *module) readInitial(buf []byte, addr, bias uint64) bool {
 }
 
 func (m *module) isCode(addr uint64) bool { return addr-m.text.Vaddr < m.text.Filesz }
-
-// block returns the code at an address. That comes from the file, since the process's has breakpoints in it.
-func (m *module) block(addr uint64) *block {
-	const scatter = 0x9e3779b97f4a7c15
-	i := addr * scatter >> (64 - blockBits)
-	first := m.blocks[i].Load()
-	if first != nil && first.addr == addr {
-		return first
-	}
-	if second := m.blocks[i^1].Load(); second != nil && second.addr == addr {
-		return second
-	}
-	const readBytes = 256
-	text := make([]byte, readBytes)
-	n, _ := m.text.ReadAt(text, int64(addr-m.text.Vaddr))
-	b := &block{addr: addr, hook: m.hooks[addr], onward: m.copyHooks[addr], code: decodeBlock(text[:n])}
-	if m.blocks[i].Store(b); first != nil {
-		m.blocks[i^1].Store(first)
-	}
-	return b
-}

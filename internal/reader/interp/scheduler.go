@@ -55,6 +55,7 @@ var copyHooks = map[string]copyHook{
 	"runtime.wakep": skips, "runtime.wakeNetPoller": skips, "runtime.entersyscall": skips, "runtime.exitsyscall": skips,
 	"runtime.LullHold":              skips, // which would wait for the snapshot to be taken
 	"internal/sync.runtime_canSpin": func(c *Copy) bool { return c.ret(0) },
+	"runtime.lullCheckpoint":        (*Copy).notePass,
 	"runtime.GC":                    skips,
 
 	"time.now":               func(c *Copy) bool { return c.atTime(now) },
@@ -143,6 +144,8 @@ func (c *Copy) adopt(g uint64) {
 	}
 	c.setStatus(g, goruntime.StatusRunning)
 	c.store(c.field(g, "g", "preempt"), 1, 0)
+	c.store(c.field(g, "g", "throwsplit"), 1, 0) // one at a checkpoint is in a system call
+	c.setWord(c.field(g, "g", "syscallsp"), 0)
 	c.release(g)
 }
 
@@ -235,7 +238,8 @@ func (c *Copy) leaveAtCall(does string, isCall bool) bool {
 
 // allocateStack aligns a stack to its size, as the runtime does with small ones.
 func (c *Copy) allocateStack() bool {
-	size := c.r[ax] & mask(4)
+	const least = 16 << 10 // since moving a stack takes longer than most stretches
+	size := max(c.r[ax]&mask(4), least)
 	low := (c.allocate(2*size) + size - 1) &^ (size - 1)
 	return c.ret(low, low+size)
 }
@@ -288,8 +292,8 @@ func (c *Copy) writeRandom(addr, size uint64) {
 // A Timer is one that the copy's own goroutines have set.
 type Timer struct {
 	Wait time.Duration
-	// Function is what the runtime calls when it fires.
-	Function string
+	// IsSleep says that it only wakes a goroutine that sleeps.
+	IsSleep bool
 	// Among counts the timers that were looked at.
 	Among int
 }
@@ -307,7 +311,7 @@ func (c *Copy) NextTimer() (next Timer, ok bool) {
 		when := int64(c.peekField(t, "runtime.timer", "when"))
 		wait := time.Duration(when-c.process.Clock.Monotonic) - c.Elapsed()
 		if when > 0 && c.peekField(t, "runtime.timer", "state")&zombie == 0 && (!ok || wait < next.Wait) {
-			next, ok = Timer{Wait: wait, Function: c.process.Function(c.peek(c.peekField(t, "runtime.timer", "f")))}, true
+			next, ok = Timer{Wait: wait, IsSleep: c.peek(c.peekField(t, "runtime.timer", "f")) == c.symbol("runtime.goroutineReady")}, true
 		}
 	}
 	next.Wait, next.Among = max(next.Wait, 0), int(c.peek(heap+wordSize))

@@ -35,7 +35,7 @@ func (w *walker) back(moves []move, from *position) (*arrival, error) {
 		if err != nil {
 			return nil, err
 		}
-		if before := from.trail.previous; found.isStart && (before.callers < from.callers || before.tick < found.tick) {
+		if before := from.trail.previous; found.isStart && (before.stretch != from.stretch || before.tick < found.tick) {
 			return w.goBack(moves, from, found.move)
 		}
 	}
@@ -47,12 +47,12 @@ func (w *walker) back(moves []move, from *position) (*arrival, error) {
 // goBack returns the position at an earlier moment in the same process. Its path has only the moves that came before that.
 func (w *walker) goBack(moves []move, from *position, to move) (*arrival, error) {
 	last := from.trail
-	for last.callers == from.callers && last.tick > to.tick {
+	for last.stretch == from.stretch && last.tick > to.tick {
 		last = last.previous
 	}
 	moves = slices.Clip(moves[:last.moves])
-	if to.callers = from.callers - last.callers; to.callers > 0 || last.tick < to.tick {
-		moves = append(moves, to)
+	if last.stretch != from.stretch || last.tick < to.tick {
+		moves = append(moves, last.moveTo(from.stretch, to))
 	}
 	at, err := w.follow(moves)
 	return &arrival{moves: moves, position: at}, err

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/reader/interp"
+	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/token"
 )
 
@@ -25,7 +27,7 @@ func (c closedCaller) Error() string {
 
 // runOut runs the copy until the request has nothing more to do in its process.
 func (r *runner) runOut() error {
-	if _, err := r.run(interp.Course{}, whileServing); err != nil || slices.ContainsFunc(r.copy.Output, isReply) {
+	if _, err := r.run(interp.Course{}, whileServing); err != nil || r.checkpoint != 0 && r.callers == 0 || slices.ContainsFunc(r.copy.Output, isReply) {
 		return err
 	}
 	// A gRPC connection's writer is not woken if it was already waiting for a core.
@@ -44,7 +46,9 @@ func isReply(w interp.Write) bool {
 
 // goUp runs the copy to its end, and gives the bytes of its reply to a copy of the caller. Then it lends a runner for that.
 func (r *runner) goUp(then func(*runner) (*position, error)) (to *position, err error) {
-	if err := r.runOut(); err != nil {
+	if err := r.runOut(); err != nil && r.checkpoint != 0 && r.turn.ctx.Err() == nil && r.isServed() {
+		return nil, cutOff("the handler has returned, but " + strings.TrimPrefix(err.Error(), cannotGoOnText))
+	} else if err != nil {
 		return nil, err
 	}
 	caller, isKept := r.processNamed(uint64(r.caller.Incarnation))
@@ -56,13 +60,15 @@ func (r *runner) goUp(then func(*runner) (*position, error)) (to *position, err 
 		return nil, cutOff("the request has ended, and no caller of it is known")
 	case leftOut >= 0:
 		return nil, closedCaller(r.LeftOut[leftOut].Name)
+	case slices.ContainsFunc(r.Checkpoints.List, func(c snapshot.Checkpoint) bool { return c.Answers == r.caller }):
+		return nil, cutOff("the handler has returned, and its caller cannot go on, since " + r.whyNoCheckpoint())
 	case !isKept:
 		return nil, cutOff("the handler has returned, and its caller is not in the snapshot")
 	case r.isForwarded:
 		return nil, cutOff(fmt.Sprintf("the handler has returned, and its reply would reach %s through a proxy that is not in the snapshot", caller.Name))
 	}
 	r.collect()
-	err = r.in(caller.Incarnation, func(up *runner) error {
+	err = r.lend(r.readProcess(caller.Incarnation), func(up *runner) error {
 		chain, err := up.waiterOn(r.caller)
 		if err != nil {
 			return err
@@ -71,7 +77,7 @@ func (r *runner) goUp(then func(*runner) (*position, error)) (to *position, err 
 		if up.basis == api.Happened {
 			up.basis, up.edge = api.Predicted, "sends its reply"
 		}
-		if err := up.start(chain, r.callers+1, func() error { return up.deliver(r.copy) }); err != nil {
+		if err := up.start(chain, stretch{r.checkpoint, r.callers + 1}, func() error { return up.deliver(r.copy) }); err != nil {
 			return err
 		}
 		to, err = then(up)

@@ -78,7 +78,7 @@ func (w *walker) changes(moves []move, from *position, step api.CopyStepRequest,
 	if err != nil {
 		return nil, err
 	}
-	if to.was = w.valueAt(to.position, watched); after != nil && after.callers == from.callers && after.copy.Ticks >= write {
+	if to.was = w.valueAt(to.position, watched); after != nil && after.stretch == from.stretch && after.copy.Ticks >= write {
 		to.now = w.valueAt(after, watched)
 	}
 	return to, nil

@@ -6,7 +6,8 @@
 //	path, position, stepper, cache, turns   positions, and how they are found
 //	runner, steps, until, back, changes     the moves; package step plans those that a live stop has too
 //	callers, output                         what leaves a process
+//	checkpoints, seam, remote               going on from the real request's later copies
 //	edges, sources, view                    how each line and each value is known
 //
-// A copy of a process starts in one of two ways: at the hit, or in a caller that is given its callee's reply. See runner.start.
+// A copy of a process starts in one of three ways: at the hit, at a checkpoint, or in a caller that is given its callee's reply. See runner.start.
 package private

@@ -18,8 +18,8 @@ type move struct {
 	// Its letter is then a capital.
 	stays bool
 
-	// An api.StepUntil goes up through some callers, and then to a tick of that copy. Depth and line are those of a target.Thread.
-	callers     int
+	// An api.StepUntil goes to a checkpoint if it names one, up through some callers, and then to a tick of that copy. Depth and line are those of a target.Thread.
+	stretch
 	tick        uint64
 	depth, line int
 
@@ -66,7 +66,7 @@ func formatMoves(moves []move) string {
 func (m move) String() string {
 	switch m.kind {
 	case api.StepUntil:
-		return "u" + strings.TrimRight(fmt.Sprintf("%s_%s_%s_%s", number(m.tick), number(m.callers), number(m.depth), number(m.line)), "_")
+		return "u" + strings.TrimRight(fmt.Sprintf("%s_%s_%s_%s_%s", number(m.tick), number(m.callers), number(m.depth), number(m.line), number(m.checkpoint)), "_")
 	case api.StepSet:
 		text := base64.RawURLEncoding.EncodeToString([]byte(m.expr + "\x00" + m.value))
 		return fmt.Sprintf("w%s_%s_%s_%s", number(m.goroutine), number(m.depth), number(m.line), text)
@@ -126,7 +126,9 @@ func parseMove(word string) (m move, count int, ok bool) {
 	const small, large = 24, 62 // bits
 	switch word[0] {
 	case 'u':
-		m = move{kind: api.StepUntil, tick: field(0, large), callers: int(field(1, small)), depth: int(field(2, small)), line: int(field(3, small))}
+		fields = append(strings.SplitN(word[1:], "_", 5), "", "", "", "")
+		m = move{kind: api.StepUntil, tick: field(0, large), depth: int(field(2, small)), line: int(field(3, small))}
+		m.callers, m.checkpoint = int(field(1, small)), int(field(4, small))
 	case 'w':
 		text, err := base64.RawURLEncoding.DecodeString(fields[3])
 		m = move{kind: api.StepSet, goroutine: int64(field(0, large)), depth: int(field(1, small)), line: int(field(2, small))}

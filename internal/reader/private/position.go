@@ -33,13 +33,20 @@ type position struct {
 	output   []api.Output
 }
 
-// A stay is the part of a path that lies in one process.
+// A stretch names one copy of a process: that of a checkpoint, or with none that of the hit, or else that of a caller which has been given its reply.
+type stretch struct {
+	checkpoint int // its number, or zero
+	// callers counts the replies that have been given since.
+	callers int
+}
+
+// A stay is the part of a path that lies in one stretch.
 type stay struct {
 	api.Process
-	// callers counts the processes that the path has left.
-	callers int
-	// first is the position at which the copy of this process began.
+	stretch
+	// first is the position at which the copy began, and began the g that ran then.
 	first *position
+	began uint64
 	// goroutines are those that worked for the request then. Handler is the one that served it, or zero.
 	goroutines []uint64
 	handler    uint64
@@ -52,13 +59,13 @@ type stay struct {
 type visit struct {
 	previous *visit
 	moves    int // how many lead to it
-	callers  int
-	tick     uint64
-	change   *target.Change // if the last of those was an api.StepSet
+	stretch
+	tick   uint64
+	change *target.Change // if the last of those was an api.StepSet
 }
 
 func (p *position) visit(change *target.Change) {
-	v := &visit{previous: p.trail, callers: p.callers, tick: p.copy.Ticks, change: change}
+	v := &visit{previous: p.trail, stretch: p.stretch, tick: p.copy.Ticks, change: change}
 	if p.trail != nil {
 		v.moves = p.trail.moves + 1
 	}
@@ -67,7 +74,7 @@ func (p *position) visit(change *target.Change) {
 
 // sets returns the visits that have assigned a variable in the position's process, oldest first.
 func (p *position) sets() (list []*visit) {
-	for v := p.trail; v != nil && v.callers == p.callers; v = v.previous {
+	for v := p.trail; v != nil && v.stretch == p.stretch; v = v.previous {
 		if v.change != nil {
 			list = append(list, v)
 		}
@@ -93,4 +100,12 @@ func (p *position) bytes() int {
 		n += len(o.Text)
 	}
 	return n
+}
+
+// moveTo returns the move from a stretch to a moment, which may be in another.
+func (s stretch) moveTo(to stretch, moment move) move {
+	if moment.stretch = to; to.checkpoint == s.checkpoint {
+		moment.stretch = stretch{callers: to.callers - s.callers}
+	}
+	return moment
 }

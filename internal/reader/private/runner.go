@@ -31,15 +31,33 @@ type runner struct {
 	written int
 	// stays is as in the move that it makes.
 	stays bool
+	// origin is the frame in which that began, if it is by a statement.
+	origin statement
+	// follows, if it is not zero, is the g at whose next checkpoint a run stops.
+	follows uint64
 	// looks counts the goroutines that were unwound since work was last charged.
 	looks int
 	// waited is how long the move has waited for timers.
 	waited time.Duration
 }
 
-// in lends a runner that has no position yet.
-func (w *walker) in(incarnation uint64, run func(*runner) error) error {
-	return w.Request.Read(incarnation, func(p *inspect.Process) error {
+// A lender lends a process as the snapshot or a checkpoint has it.
+type lender = func(read func(*inspect.Process) error) error
+
+func (w *walker) readProcess(incarnation uint64) lender {
+	return func(read func(*inspect.Process) error) error { return w.Request.Read(incarnation, read) }
+}
+
+func (w *walker) sourceOf(s *stay) lender {
+	if s.checkpoint != 0 && s.callers == 0 {
+		return w.readCheckpoint(s.checkpoint)
+	}
+	return w.readProcess(s.Incarnation)
+}
+
+// lend lends a runner that has no position yet.
+func (w *walker) lend(from lender, run func(*runner) error) error {
+	return from(func(p *inspect.Process) error {
 		parts, err := p.Parts()
 		if err != nil {
 			return err
@@ -67,7 +85,7 @@ func (r *runner) clone(from *position) *position {
 
 // begin returns the snapshot's own position.
 func (w *walker) begin() (at *position, err error) {
-	err = w.in(w.First, func(r *runner) error {
+	err = w.lend(w.readProcess(w.First), func(r *runner) error {
 		thread, err := r.snapshot.Target().Thread(w.Hit)
 		if err != nil {
 			return errors.New("this snapshot was taken with no breakpoint, so no goroutine is at a line to step on from: take one with `break --snapshot`")
@@ -77,11 +95,9 @@ func (w *walker) begin() (at *position, err error) {
 			return err
 		}
 		chain.Goroutines = append(chain.Goroutines, token.Goroutine{Addr: thread.Registers.G()}) // a plain build's chain has none
-		r.position = &position{depth: thread.Depth, line: thread.Line, basis: api.Happened}
-		if w.Doubt != "" {
-			r.basis, r.edge = api.Predicted, w.Doubt
-		}
-		if err := r.start(chain, 0, func() error { return r.copy.Resume(thread.Registers) }); err != nil {
+		r.position = &position{depth: thread.Depth, line: thread.Line}
+		r.beginCertain()
+		if err := r.start(chain, stretch{}, func() error { return r.copy.Resume(thread.Registers) }); err != nil {
 			return err
 		}
 		if at, err = r.stop(nil); err == nil {
@@ -92,8 +108,15 @@ func (w *walker) begin() (at *position, err error) {
 	return at, err
 }
 
+// beginCertain is for a copy that begins as the real goroutine was.
+func (r *runner) beginCertain() {
+	if r.basis = api.Happened; r.Doubt != "" {
+		r.basis, r.edge = api.Predicted, r.Doubt
+	}
+}
+
 // start gives the position a new copy of the runner's process, in which wake makes a goroutine run. The chain is that of the request there.
-func (r *runner) start(chain token.Chain, callers int, wake func() error) error {
+func (r *runner) start(chain token.Chain, name stretch, wake func() error) error {
 	code, err := r.snapshot.Code()
 	if err != nil {
 		return err
@@ -104,8 +127,11 @@ func (r *runner) start(chain token.Chain, callers int, wake func() error) error 
 	if !chain.Unproven {
 		r.copy.Request = chain.Inbound
 	}
-	r.stay = &stay{callers: callers, isForwarded: chain.Token.Forwarded, handler: chain.Request.Handler.Addr}
+	r.stay = &stay{stretch: name, isForwarded: chain.Token.Forwarded, handler: chain.Request.Handler.Addr}
 	r.Process, _ = r.processNamed(r.parts.Memory.Identity().Incarnation)
+	if c := r.checkpointNumbered(name.checkpoint); c != nil && name.callers == 0 {
+		r.Process = c.Process
+	}
 	if r.copy.PID = r.PID; chain.Origin == token.Remote {
 		r.caller = chain.Token.Caller
 	}
@@ -115,7 +141,7 @@ func (r *runner) start(chain token.Chain, callers int, wake func() error) error 
 	if err := wake(); err != nil {
 		return err
 	}
-	r.first = r.clone(r.position)
+	r.began, r.first = r.copy.G(), r.clone(r.position)
 	r.first.copy.Detach()
 	return nil
 }
@@ -151,7 +177,7 @@ const (
 	always                       // since an earlier run has come this way
 )
 
-// run goes on to a stop of the course. It returns interp.Idle if there is none.
+// run goes on to a stop of the course. It returns interp.Idle if there is none, and interp.AtPass at the next checkpoint of the goroutine that it follows.
 func (r *runner) run(course interp.Course, waits patience) (interp.Stop, error) {
 	course.Work = &r.walker.work
 	course.Yield = func() error {
@@ -173,6 +199,10 @@ func (r *runner) run(course interp.Course, waits patience) (interp.Stop, error) 
 			return 0, r.explain(err)
 		case stop == interp.AtEdge:
 			r.basis, r.edge = api.Predicted, r.describeEdge()
+		case stop == interp.AtPass:
+			if err := r.charge(lookWork / 10); err != nil || r.isAtCheckpoint() {
+				return stop, err
+			}
 		case stop != interp.Idle:
 			return stop, nil
 		case !r.hasWoken: // some of the request's goroutines may have been about to run
@@ -238,11 +268,14 @@ const maxWait = time.Minute
 // fireTimer ends a sleep. It fires any other timer too, unless that may be the timeout of a reply which would have come.
 func (r *runner) fireTimer(waits patience) (bool, error) {
 	timer, found := r.copy.NextTimer()
-	isSleep := timer.Function == "runtime.goroutineReady"
+	isSleep := timer.IsSleep
 	if !found {
 		return false, nil
 	}
 	if waits != always {
+		if next, _ := r.nextOf(cmp.Or(r.follows, r.began)); !isSleep && (next != nil || r.mayBePending() != nil) { // which knows what really ended the wait
+			return false, nil
+		}
 		if r.waited += timer.Wait; r.waited > maxWait || waits == whileServing && r.isServed() || !isSleep && r.awaitsOutside() != "" {
 			return false, nil
 		}
@@ -325,7 +358,7 @@ func (r *runner) awaitsOutside() string {
 		}
 		why := strings.TrimSpace(r.whereIn(frames) + " it " + stuck.Does)
 		if stuck.IsCall {
-			return why + ", and the snapshot was taken before that reply. Take a snapshot after the call, or in the callee"
+			return why + r.advice(", and the snapshot was taken before that reply. Take a snapshot after the call, or in the callee")
 		}
 		if depth := r.ownDepth(frames); depth > 0 && frames[depth-1].Func != nil {
 			why += " (in " + symbols.DisplayName(frames[depth-1].Func.Name) + ")"
@@ -334,7 +367,7 @@ func (r *runner) awaitsOutside() string {
 	}
 	for _, g := range r.copy.Goroutines() {
 		if frames, state := r.framesOf(g); state == "IO wait" && r.ownDepth(frames) >= 0 {
-			return strings.TrimSpace(r.whereIn(frames)) + " it waits for data from the network, which the snapshot does not have. Take a snapshot after that line"
+			return strings.TrimSpace(r.whereIn(frames)) + " it waits for data from the network" + r.advice(", which the snapshot does not have. Take a snapshot after that line")
 		}
 	}
 	return cmp.Or(r.awaitsOtherCall(), ofLibrary)
@@ -353,7 +386,8 @@ func (r *runner) awaitsOtherCall() string {
 			continue
 		}
 		if frames, _ := r.framesOf(activity.Goroutine.Addr); r.ownDepth(frames) >= 0 {
-			return "another of the request's goroutines waits" + r.whereIn(frames) + " for the reply to its own call, which the snapshot does not have. Take a snapshot after the wait for that goroutine"
+			return "another of the request's goroutines waits" + r.whereIn(frames) + " for the reply to its own call" +
+				r.advice(", which the snapshot does not have. Take a snapshot after the wait for that goroutine")
 		}
 	}
 	return ""
@@ -378,7 +412,9 @@ func (r *runner) whyIdle(followed uint64) string {
 	return "its goroutines have ended"
 }
 
-func cannotGoOn(why string) error { return errors.New("the copy cannot go on: " + why) }
+const cannotGoOnText = "the copy cannot go on: "
+
+func cannotGoOn(why string) error { return errors.New(cannotGoOnText + why) }
 
 // explain says why a run has failed, and where.
 func (r *runner) explain(err error) error {
@@ -399,6 +435,8 @@ func (r *runner) explain(err error) error {
 		return cannotGoOn(fmt.Sprintf("%sthe process would die (%v)", where, raised))
 	case errors.Is(err, interp.ErrEndless):
 		return cannotGoOn(fmt.Sprintf("%sit is still running after %d million instructions. That may be a loop with no end, or one that waits for another goroutine", where, maxMoveWork/interp.YieldWork))
+	case errors.Is(err, target.ErrNotCaptured) && r.checkpoint != 0 && r.callers == 0:
+		return cannotGoOn(where + "it needs memory that its checkpoint does not have")
 	case errors.Is(err, target.ErrNotCaptured):
 		return cannotGoOn(where + "it needs memory that the snapshot does not have")
 	}

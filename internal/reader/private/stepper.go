@@ -11,6 +11,7 @@ import (
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/reader/interp"
 	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/snapshot"
 )
 
 // A Request is one moment of a snapshot.
@@ -29,6 +30,9 @@ type Request struct {
 	Hit trap.Hit
 	// Read lends one of them.
 	Read func(incarnation uint64, read func(*inspect.Process) error) error
+	// Checkpoints are those of its request that the user may read, and ReadCheckpoint lends one.
+	Checkpoints    snapshot.Checkpoints
+	ReadCheckpoint func(c snapshot.Checkpoint, read func(*inspect.Process) error) error
 }
 
 // A Stepper serves all of a reader's private steps. Its zero value is ready, and it is safe for concurrent use.
@@ -124,7 +128,7 @@ func (a *arrival) describe() readerapi.CopyStep {
 	if a.hasRun {
 		step.Output = a.output
 	}
-	return readerapi.CopyStep{CopyStep: step, Path: formatPath(a.moves, a.check()), In: a.Incarnation}
+	return readerapi.CopyStep{CopyStep: step, Path: formatPath(a.moves, a.check()), In: a.Incarnation, Caller: a.caller}
 }
 
 // join leaves out a clause that is empty.
@@ -146,7 +150,7 @@ func (w *walker) step(moves []move, at *position, step api.CopyStepRequest, plac
 		}
 		return to, err
 	case api.StepRemote:
-		return nil, errors.New("a private step cannot enter a call, since the snapshot was taken before its callee had it: take a snapshot in the callee")
+		return w.remote(moves, at, step.Group)
 	case api.StepUntil:
 		return w.until(moves, at, step)
 	case api.StepBack:
@@ -224,6 +228,9 @@ func (w *walker) make(from *position, m move) (*position, error) {
 			return r.assign(m)
 		}
 		r.stays = m.stays
+		if frames := r.frames(); r.depth < len(frames) {
+			r.origin = statement{offset: frames[r.depth].Offset(), Call: frames[r.depth].Call}
+		}
 		return r.step(m.kind)
 	})
 }
@@ -257,7 +264,7 @@ func (w *walker) onClone(from *position, work int, run func(*runner) error) erro
 	}
 	w.work = work
 	defer func() { w.unyielded += work - w.work }()
-	return w.in(from.Incarnation, func(r *runner) error {
+	return w.lend(w.sourceOf(from.stay), func(r *runner) error {
 		r.position = r.clone(from)
 		r.note, r.returned, r.output, r.written = "", nil, nil, len(r.copy.Output)
 		return run(r)
@@ -266,7 +273,7 @@ func (w *walker) onClone(from *position, work int, run func(*runner) error) erro
 
 // look lends the process of a position as it is there.
 func (w *walker) look(at *position, read func(*inspect.Process) error) error {
-	return w.in(at.Incarnation, func(r *runner) error {
+	return w.lend(w.sourceOf(at.stay), func(r *runner) error {
 		r.position = at
 		return read(r.view())
 	})

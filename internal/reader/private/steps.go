@@ -19,11 +19,11 @@ func (r *runner) step(kind api.StepKind) (*position, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.followLeg(leg, plan)
+	return r.followLeg(leg, plan, kind)
 }
 
-// followLeg runs the copy from one of a leg's places to the next, until the leg ends.
-func (r *runner) followLeg(leg *inspect.Leg, plan hostapi.LegPlan) (_ *position, err error) {
+// followLeg runs the copy from one of a leg's places to the next, until the leg ends. The kind is empty once the step has left the frame where it began.
+func (r *runner) followLeg(leg *inspect.Leg, plan hostapi.LegPlan, kind api.StepKind) (_ *position, err error) {
 	var left *position // where the handler returned, if it has. A router may still run another.
 	for {
 		r.depth, r.line, r.returned = plan.Depth, plan.Line, plan.Returned
@@ -40,17 +40,17 @@ func (r *runner) followLeg(leg *inspect.Leg, plan hostapi.LegPlan) (_ *position,
 			waits = whileServing
 		}
 		isThere := false
-		if leg != nil {
-			if isThere, err = r.runToPlaces(plan.Places, waits); err != nil {
-				return nil, err
-			}
+		if r.follows = plan.Goroutine.Addr; leg != nil {
+			isThere, err = r.runToPlaces(plan.Places, waits)
 		}
 		switch {
-		case !isThere && left != nil:
+		case !isThere && left != nil && (err == nil || r.checkpoint != 0 || r.returnTo(r.caller) != nil):
 			r.position = left
 			return r.leave()
-		case !isThere:
-			return nil, cannotGoOn(r.whyIdle(plan.Goroutine.Addr))
+		case !isThere && left == nil:
+			return r.goOn(leg, plan, kind, err)
+		case err != nil:
+			return nil, err
 		}
 		r.depth, r.line = 0, 0
 		if leg, plan, err = r.view().PlanLeg(leg, hostapi.LegRequest{Move: hostapi.Advance}, Hit); err != nil {
@@ -61,11 +61,22 @@ func (r *runner) followLeg(leg *inspect.Leg, plan hostapi.LegPlan) (_ *position,
 
 // leave goes on in the caller of a handler that has returned. If it cannot, the steps end here.
 func (r *runner) leave() (*position, error) {
+	r.follows = 0
+	if to, err := r.unforeseen(); !errors.Is(err, errNoOwnCode) {
+		return to, err
+	}
 	if r.caller.IsZero() {
 		return r.finish(api.LeftOwnCode)
 	}
 	if r.stays {
 		return r.finish("the handler has returned, and the ticket that took this step leaves out the group of its caller")
+	}
+	if back := r.returnTo(r.caller); back != nil {
+		_ = r.runOut() // it is run only for what it writes
+		return r.resume(back, func(caller *runner) (*position, error) { return caller.stepAfresh("") })
+	}
+	if err := r.mayBePending(); err != nil {
+		return nil, err
 	}
 	here, written := r.clone(r.position), r.written
 	to, err := r.goUp(stepInCaller(r.caller))
@@ -86,7 +97,7 @@ func stepInCaller(link token.Link) func(*runner) (*position, error) {
 		case plan.Progress == hostapi.NoOwnCaller: // as a proxy has not
 			return caller.goUp(stepInCaller(caller.caller))
 		}
-		return caller.followLeg(leg, plan)
+		return caller.followLeg(leg, plan, "")
 	}
 }
 
@@ -96,6 +107,7 @@ func (r *runner) finish(why string) (*position, error) {
 		why = "the request has no more of the program's own code to run"
 	}
 	r.collect()
+	r.follows = 0
 	here := r.position
 	r.position = r.clone(here)
 	if err := r.runOut(); err != nil {

@@ -109,6 +109,10 @@ func (p *Process) Move(l *Leg, move hostapi.LegRequest, hit trap.Hit) (_ *Leg, p
 		if l, plan.Link, err = p.toCaller(move.Link); l == nil && (err == nil || provesNoCaller(err)) {
 			return nil, hostapi.LegPlan{Progress: hostapi.NoOwnCaller, Link: plan.Link}, nil
 		}
+	case hostapi.ToOwnFrame:
+		if l, err = p.toFirstOwnFrame(move.Goroutines); l == nil && err == nil {
+			return nil, hostapi.LegPlan{Progress: hostapi.NoOwnCaller}, nil
+		}
 	case hostapi.Advance:
 		l.use(p)
 		progress, err = l.advance(hit)

@@ -262,3 +262,17 @@ func (p *Process) toCaller(link token.Link) (l *Leg, above token.Link, err error
 	}
 	return nil, chain.Token.Caller, nil
 }
+
+// toFirstOwnFrame is toCaller for goroutines whose call has ended already. It returns nil if none has a frame of the program's own.
+func (p *Process) toFirstOwnFrame(goroutines []token.Goroutine) (*Leg, error) {
+	for _, name := range goroutines {
+		g, err := p.find(name)
+		if err != nil {
+			return nil, err
+		}
+		if l := p.toOwnFrame(g); l != nil {
+			return l, nil
+		}
+	}
+	return nil, nil
+}

@@ -10,5 +10,5 @@ import "embed"
 
 // Source holds the files that lull build adds to the runtime.
 //
-//go:embed calls.go kept.go labels.go layout.go messages.go picks.go state.go tags.go wire.go
+//go:embed calls.go checkpoints.go kept.go labels.go layout.go messages.go picks.go state.go tags.go wire.go
 var Source embed.FS

@@ -10,3 +10,5 @@ func lullRead() { runtime.LullMayGetWork() }
 func lullShelter() { runtime.LullShelter() }
 
 func lullUnshelter() { runtime.LullUnshelter() }
+
+func lullPass() { runtime.LullPass() }

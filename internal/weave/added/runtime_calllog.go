@@ -35,7 +35,10 @@ func LullStartLog(named *LullInbound) LullLog {
 func LullLogging() LullLog { return LullLog(getg().lull.Record.Logging) }
 
 // Leave says that this goroutine's next call is another.
-func (LullLog) Leave() { getg().lull.Record.Logging = 0 }
+func (LullLog) Leave() {
+	getg().lull.Record.Logging = 0
+	LullPass()
+}
 
 func lullCallLog() *LullCallLog { return (*LullCallLog)(unsafe.Pointer(lullCore.CallLog)) }
 

@@ -28,6 +28,11 @@ func LullBegin(in *LullInbound) (outer LullCall) {
 	id := uint64(r.Index)<<LullSequenceBits | uint64(r.Sequence)
 	c := &r.Call
 	c.ID, c.Serving, c.Open, c.Step, c.Proven, c.Sends, c.Span = id, in, nil, lullStepOf(gp, in, proven), proven, false, 0
+	if lullSeries.On != 0 {
+		if series := lullSeriesOf(gp); c.Step == 0 { // a live step comes first
+			c.Step = series
+		}
+	}
 	if lullCore.CallLog != 0 && outer.ID == 0 {
 		lullLogID(id)
 	}
@@ -68,7 +73,7 @@ func LullDescribe(parent, server string) {
 			c.Open.Span = c.Span
 		}
 	}
-	if c.Step != 0 {
+	if c.Step != 0 && c.Step < LullFirstSeries {
 		entry := &lullMarked[atomic.Xadd64(&lullCore.Marks, 1)%LullMaxMarked]
 		*entry = LullMarkedCall{ID: c.ID, Step: lullSteps[c.Step]}
 		copy(entry.To[:], server)
@@ -96,6 +101,7 @@ func LullEnd(outer LullCall) {
 	gp.lull.Record.Call = outer
 	gp.lull.Sheltered--
 	lullMayFetch()
+	LullPass()
 }
 
 // lullMayFetch notes that the process may get work which no call brings, as one that polls a queue does.

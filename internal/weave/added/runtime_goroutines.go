@@ -39,6 +39,8 @@ func LullActive() bool { return lullCore.Incarnation != 0 }
 // lullPrivate is a goroutine's record, and then the state that only its own process reads.
 type lullPrivate struct {
 	LullRecord
+	// checkpoints must come next, since the agent reads and writes it.
+	checkpoints LullCheckpoints
 	// jobLoop names the loop that began the record's Job.
 	jobLoop uint32
 	// endedTurn is that of a request which an earlier goroutine handled on this g, and which this one has inherited.
@@ -86,6 +88,9 @@ func lullStart(child, parent *g) {
 	if p.Record.Step&LullHeirs != 0 {
 		c.Record.Step = p.Record.Step
 	}
+	if lullSeries.On != 0 {
+		lullInheritCheckpoints(child, parent)
+	}
 }
 
 // lullMoveOn ends a goroutine's tie to its request.
@@ -116,7 +121,10 @@ func lullExit(gp *g) {
 func LullShelter() { getg().lull.Sheltered++ }
 
 // LullUnshelter ends it.
-func LullUnshelter() { getg().lull.Sheltered-- }
+func LullUnshelter() {
+	getg().lull.Sheltered--
+	LullPass()
+}
 
 // LullSheltered reports whether this goroutine is in such a stretch.
 func LullSheltered() bool { return getg().lull.Sheltered != 0 }

@@ -244,15 +244,19 @@ func LullReadMessage() {
 	r.Turn++
 }
 
-// LullStepIn stops whoever is stepping into the call that this goroutine handles.
+// LullStepIn stops whoever is stepping into the call that this goroutine handles, or takes its first checkpoint.
 func LullStepIn() {
-	if getg().lull.Serving.Token.Step != 0 {
+	if mark := getg().lull.Serving.Token.Step; mark >= LullFirstSeries {
+		lullEnterSeries(mark)
+	} else if mark != 0 {
 		lullStepIn(0)
 	}
 }
 
-// lullStepIn is a place for a breakpoint. With a message's ID it is one for another, which copies the sender.
+// lullStepIn is a place for a breakpoint. With a message's ID it is one for another, which copies the sender, and
+// with LullCheckpointArgument for a third.
 //
+//go:nosplit
 //go:noinline
 func lullStepIn(message uint64) {}
 

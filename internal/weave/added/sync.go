@@ -29,3 +29,5 @@ type (
 	LullInbound    = runtime.LullInbound
 	LullPipeWriter = runtime.LullPipeWriter
 )
+
+func lullPass() { runtime.LullPass() }

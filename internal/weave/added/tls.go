@@ -1,0 +1,9 @@
+//go:build ignore
+
+package tls
+
+import "runtime"
+
+func lullEnter() bool { return runtime.LullEnterTLS() }
+
+func lullLeave() { runtime.LullLeaveTLS() }
