@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -33,11 +32,7 @@ func (k *Kept) File() string {
 }
 
 // Files returns the snapshots that are files.
-func (s *Store) Files() []*Kept {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.files))
-}
+func (s *Store) Files() []*Kept { return s.loadFinished(maps.Keys(s.files)) }
 
 func (s *Store) path(name string) string { return filepath.Join(s.config.Dir, name) }
 
@@ -49,7 +44,7 @@ func (s *Store) openFiles() {
 		case oldUnfinished, oldDoubt:
 			_ = os.Remove(path) // the next start tries again
 		case Extension:
-			if k, finished, err := load(path); err == nil {
+			if k, finished, err := loadFile(path); err == nil {
 				s.listFile(k, finished)
 			} else {
 				slog.Warn("cannot read a snapshot; it is removed once it has expired", "file", path, "error", err)
@@ -64,12 +59,13 @@ func (s *Store) openFiles() {
 func (s *Store) listFile(k *Kept, finished time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.files[k] = true
-	s.takeNeeds(k)
-	s.list(k, finished, false)
+	k.sum, k.whole, s.files[k.entry] = summarize(&k.Manifest), k, true
+	k.sum.Own, k.sum.Heaps = nil, nil // whatever a saved file claims
+	s.takeNeeds(k.entry)
+	s.list(k.entry, finished, false)
 }
 
-func load(path string) (k *Kept, finished time.Time, _ error) {
+func loadFile(path string) (k *Kept, finished time.Time, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, finished, err
@@ -84,7 +80,7 @@ func load(path string) (k *Kept, finished time.Time, _ error) {
 		return nil, finished, err
 	}
 	allocated := info.Sys().(*syscall.Stat_t).Blocks * 512 // which leaves out its holes
-	k = &Kept{Manifest: *manifest, Name: info.Name(), size: min(info.Size(), allocated), fileSize: info.Size()}
+	k = &Kept{*manifest, &entry{Name: info.Name(), size: min(info.Size(), allocated), fileSize: info.Size()}}
 	if k.Finished.IsZero() {
 		return k, info.ModTime(), nil
 	}
@@ -105,7 +101,7 @@ func (s *Store) TakeArrivals(count uint64) {
 		if filepath.Ext(entry.Name()) != Extension || !s.lacks(heading{Name: entry.Name(), Finished: time.Now()}) {
 			continue
 		}
-		if k, finished, err := load(s.path(entry.Name())); err == nil { // Open has told of any other
+		if k, finished, err := loadFile(s.path(entry.Name())); err == nil { // Open has told of any other
 			s.takeUp(k, finished)
 		}
 	}
@@ -114,11 +110,11 @@ func (s *Store) TakeArrivals(count uint64) {
 // takeUp lists a file that was stored elsewhere. Under a quota that was given, it may itself be the oldest, and go.
 func (s *Store) takeUp(k *Kept, finished time.Time) {
 	if s.listFile(k, finished); !s.hasDefaultQuota {
-		s.makeRoom(&Kept{Manifest: snapshot.Manifest{Owner: k.Owner}})
+		s.makeRoom(&entry{sum: summary{Owner: k.Owner}})
 	}
 }
 
-func (s *Store) eraseFile(k *Kept) error {
+func (s *Store) eraseFile(k *entry) error {
 	told := s.config.Removing(k.Name)
 	if err := statefile.Remove(s.path(k.Name)); err != nil {
 		slog.Warn("cannot remove a snapshot", "error", err)
@@ -127,7 +123,7 @@ func (s *Store) eraseFile(k *Kept) error {
 }
 
 // readFile is short at the file's end.
-func (s *Store) readFile(k *Kept, at snapshot.Block) ([]byte, error) {
+func (s *Store) readFile(k *entry, at snapshot.Block) ([]byte, error) {
 	file, err := os.Open(s.path(k.Name))
 	if err != nil {
 		return nil, err

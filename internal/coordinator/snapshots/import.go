@@ -50,7 +50,7 @@ func (s *Store) Import(from *bufio.Reader, wasRemoved func(name string) bool) er
 		return err
 	}
 	defer draft.Close()
-	k := &Kept{Name: h.Name, fileSize: h.Size}
+	k := &Kept{entry: &entry{Name: h.Name, fileSize: h.Size}}
 	if k.size, err = s.fill(draft, from, h.Size); err != nil {
 		return err
 	}

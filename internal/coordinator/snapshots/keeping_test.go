@@ -21,12 +21,12 @@ func TestOlderSnapshotsGoOnlyForOneThatIsSafe(t *testing.T) {
 	first, second := s.Find("stop"), must.Get(finish(s, "ann", "stop", written(60_000), written(0)))
 	s.Confirm()
 	must.Succeed(t, s.Remove(second, "", ""))
-	if got := fmt.Sprint(listed(s)); got != "[old stop]" || s.Find("stop") != first {
+	if got := fmt.Sprint(listed(s)); got != "[old stop]" || s.Find("stop").entry != first.entry {
 		t.Fatalf("after one that was never safe, the store has %s", got)
 	}
 	s.fake().unsafe = false
 	must.Succeed(t, put(s, "ann", "stop", 60_000))
-	if got := fmt.Sprint(listed(s)); got != "[stop]" || s.Find("stop") == first {
+	if got := fmt.Sprint(listed(s)); got != "[stop]" || s.Find("stop").entry == first.entry {
 		t.Errorf("after one that is safe, the store has %s", got)
 	}
 }

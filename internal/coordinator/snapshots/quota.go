@@ -34,10 +34,10 @@ var ErrBusy = errors.New("snapshots that are still being stored fill the quota; 
 
 // reserve counts some more bytes of a draft. Nothing is evicted for a draft, which may yet fail,
 // so all of them together may take one user's share more than the limit. It needs s.mu.
-func (s *Store) reserve(k *Kept, size int64) error {
+func (s *Store) reserve(k *entry, size int64) error {
 	total, ownDrafts := s.total(), int64(0)
 	for other := range s.pending {
-		if total += other.size; other.finished.IsZero() && other.Owner == k.Owner {
+		if total += other.size; other.finished.IsZero() && other.sum.Owner == k.sum.Owner {
 			ownDrafts += other.size
 		}
 	}
@@ -68,21 +68,21 @@ func (s *Store) Confirm() {
 			continue
 		}
 		s.mu.Lock()
-		isNews, isListed, replaced := !k.IsSafe, s.pending[k], s.versionsOf(k)
-		k.IsSafe = true
+		isNews, isListed, replaced := !k.sum.IsSafe, s.pending[k.entry], s.versionsOf(k.entry)
+		k.sum.IsSafe = true
 		s.mu.Unlock()
 		if !isListed {
 			continue
 		}
 		if isNews {
-			s.config.DB.Post(s.saving(k), func(error) {}) // or else the next leader finds that out again
+			s.config.DB.Post(s.saving(k.entry), func(error) {}) // or else the next leader finds that out again
 		}
 		for _, older := range replaced {
-			if compareAges(older, k) < 0 {
-				_ = s.Remove(older, k.Owner, "snapshot replaced") // the next leader does it again
+			if compareAges(older, k.entry) < 0 {
+				_ = s.remove(older, k.Owner, "snapshot replaced") // the next leader does it again
 			}
 		}
-		s.makeRoom(k)
+		s.makeRoom(k.entry)
 	}
 }
 
@@ -103,23 +103,9 @@ func (s *Store) WhyLost(hit string) error {
 	return err
 }
 
-// hasSpareHeaps reports whether a snapshot has heaps that nobody has read, and can be read without them. It needs the store's lock.
-func (k *Kept) hasSpareHeaps() (has bool) {
-	if k.IsRead || k.NoHeaps != "" || k.fileSize > 0 || k.finished.IsZero() {
-		return false
-	}
-	for member := range k.AllMembers() {
-		if member.Whole.Exists() && !member.Own.Exists() {
-			return false
-		}
-		has = has || member.Whole.Exists()
-	}
-	return has
-}
-
 // An eviction is what has been decided under the store's lock, and has yet to be committed.
 type eviction struct {
-	snapshots, heaps []*Kept
+	snapshots, heaps []*entry
 	segments         []segment.ID
 }
 
@@ -129,15 +115,17 @@ const (
 )
 
 // dropHeaps needs s.mu.
-func (s *Store) dropHeaps(e *eviction, k *Kept, why string) {
-	k.NoHeaps = why
-	e.heaps, e.segments = append(e.heaps, k), append(e.segments, s.takeNeeds(k)...)
+func (s *Store) dropHeaps(e *eviction, k *entry, why string) {
+	e.heaps, e.segments = append(e.heaps, k), append(e.segments, k.sum.Heaps...)
+	k.sum.NoHeaps, k.sum.Heaps, k.sum.HeapBytes = why, nil, 0
+	k.sum.share()
+	s.resize(k, k.sum.OwnBytes)
 }
 
 // evict commits an eviction. If that fails, the next leader decides again.
 func (s *Store) evict(e eviction, action string) {
 	if len(e.heaps) > 0 {
-		_ = store.InBatches(s.config.DB, slices.Values(e.heaps), func(*Kept) int { return 0 }, func(tx *store.Tx, batch []*Kept) {
+		_ = store.InBatches(s.config.DB, slices.Values(e.heaps), func(*entry) int { return 0 }, func(tx *store.Tx, batch []*entry) {
 			for _, k := range batch {
 				s.saving(k)(tx)
 			}
@@ -148,7 +136,7 @@ func (s *Store) evict(e eviction, action string) {
 }
 
 // makeRoom counts a snapshot toward the quota, and evicts what is then in its way.
-func (s *Store) makeRoom(newest *Kept) {
+func (s *Store) makeRoom(newest *entry) {
 	var e eviction
 	s.mu.Lock()
 	s.setPending(newest, false)
@@ -170,14 +158,14 @@ func (s *Store) makeRoom(newest *Kept) {
 
 // inTheWay returns the snapshot that must give way next, if there is one: that of the newest's owner if they are over their share,
 // or of whoever has the most if all together are over. Unread heaps come first, and what is within its shortestLife last. It needs s.mu.
-func (s *Store) inTheWay(newest *Kept) (oldest *Kept) {
-	isOver := s.used[newest.Owner] > s.config.Bytes/userShare
+func (s *Store) inTheWay(newest *entry) (oldest *entry) {
+	isOver := s.used[newest.sum.Owner] > s.config.Bytes/userShare
 	if !isOver && s.total() <= s.config.Bytes {
 		return nil
 	}
 	oldestRank, spared := 0, time.Now().Add(-shortestLife)
 	for _, k := range s.byName {
-		if k == newest || s.pending[k] || isOver && k.Owner != newest.Owner {
+		if k == newest || s.pending[k] || isOver && k.sum.Owner != newest.sum.Owner {
 			continue
 		}
 		rank := 0
@@ -187,7 +175,7 @@ func (s *Store) inTheWay(newest *Kept) (oldest *Kept) {
 		if !k.finished.After(spared) {
 			rank++
 		}
-		if oldest == nil || cmp.Or(rank-oldestRank, cmp.Compare(s.used[k.Owner], s.used[oldest.Owner]), compareAges(oldest, k)) > 0 {
+		if oldest == nil || cmp.Or(rank-oldestRank, cmp.Compare(s.used[k.sum.Owner], s.used[oldest.sum.Owner]), compareAges(oldest, k)) > 0 {
 			oldest, oldestRank = k, rank
 		}
 	}
@@ -197,9 +185,7 @@ func (s *Store) inTheWay(newest *Kept) (oldest *Kept) {
 // fit drops what is over limits that may be lower than when the snapshots were taken. Nobody else uses the store yet.
 func (s *Store) fit() {
 	for _, owner := range slices.SortedFunc(maps.Keys(s.used), func(a, b string) int { return cmp.Compare(s.used[b], s.used[a]) }) {
-		newest := new(Kept)
-		newest.Owner = owner
-		s.makeRoom(newest)
+		s.makeRoom(&entry{sum: summary{Owner: owner}})
 	}
 }
 
@@ -261,7 +247,7 @@ func (s *Store) relieve(e *eviction) {
 	if excess <= 0 {
 		return
 	}
-	spare := slices.DeleteFunc(slices.Collect(maps.Values(s.byName)), func(k *Kept) bool { return s.pending[k] || !k.hasSpareHeaps() })
+	spare := slices.DeleteFunc(slices.Collect(maps.Values(s.byName)), func(k *entry) bool { return s.pending[k] || !k.hasSpareHeaps() })
 	slices.SortFunc(spare, compareAges)
 	for i := 0; i < len(spare) && excess > 0; i++ {
 		excess -= spare[i].size

@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/snapshot"
 )
 
@@ -54,7 +55,7 @@ func TestTheDefaultQuotaFollowsTheDisksAndNeverFalls(t *testing.T) {
 	}
 }
 
-// A day of 250 engineers' snapshots, each of ten processes whose heaps are in eight segments. One in ten has been read.
+// A day of 250 engineers' snapshots, each of ten processes whose heaps are in five segments. One in ten has been read.
 func BenchmarkOpenADay(b *testing.B) {
 	const count = 172_800
 	s := open(b, Limits{})
@@ -63,15 +64,17 @@ func BenchmarkOpenADay(b *testing.B) {
 			m := snapshot.Manifest{Owner: fmt.Sprint("user", n%250), Finished: time.Now(), Moments: []snapshot.Moment{{Hit: api.Hit{ID: fmt.Sprint(n)}, Running: true}}}
 			for i := range 10 {
 				heap := written(1, written(1), written(1), written(1), written(1))
+				own := snapshot.Stored{Image: heap.Image, Segments: []segment.Receipt{{ID: segment.ID(n/600*64 + (n+i)%64), Length: 1}}} // in its host's stream
+				own.Image.Offset++
 				process := api.Process{Name: fmt.Sprint("service-", i), Group: "service", Host: "node", Build: fmt.Sprintf("%064d", i), Incarnation: rand.Uint64()}
-				m.Moments[0].Members = append(m.Moments[0].Members, snapshot.Member{Process: process, Whole: heap.Part(), Own: written(1).Part()})
+				m.Moments[0].Members = append(m.Moments[0].Members, snapshot.Member{Process: process, Whole: heap.Part(), Own: own.Part()})
 			}
-			now := state{IsSafe: true, IsRead: n%10 == 0}
-			if !now.IsRead {
-				now.NoHeaps = heapsExpired
+			now := summarize(&m)
+			if now.IsSafe, now.IsRead = true, n%10 == 0; !now.IsRead {
+				now.NoHeaps, now.Heaps = heapsExpired, nil
 			}
 			manifests.Put(tx, fmt.Sprint(n), m.Ending())
-			states.Put(tx, fmt.Sprint(n), now)
+			summaries.Put(tx, fmt.Sprint(n), now.encode())
 		}
 	}))
 	for b.Loop() {

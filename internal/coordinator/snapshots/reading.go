@@ -29,10 +29,10 @@ func (k *Kept) parts(withHeaps bool) iter.Seq[snapshot.Part] {
 	}
 }
 
-func (s *Store) stateOf(k *Kept) state {
+func (s *Store) summaryOf(e *entry) summary {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return k.state
+	return e.sum
 }
 
 // IsSafe reports whether all of a snapshot has been on two machines, with its binaries on two coordinators if there are several.
@@ -42,7 +42,7 @@ func (s *Store) IsSafe(k *Kept) bool { return !s.lacksCopy(k, true) }
 func (s *Store) IsStoring(k *Kept) bool { return s.lacksCopy(k, false) }
 
 func (s *Store) lacksCopy(k *Kept, countsLost bool) bool {
-	now := s.stateOf(k)
+	now := s.summaryOf(k.entry)
 	if now.IsSafe {
 		return false
 	}
@@ -74,7 +74,7 @@ func (s *Store) problemOf(part snapshot.Part) (worst error) {
 // Moment returns one of a finished snapshot's moments as it can be read now. A process whose heap is gone has its request's own pages,
 // and one that lacks those too is a gap. Its Lacks and the hit's note say why.
 func (s *Store) Moment(k *Kept, step int) *snapshot.Moment {
-	moment, noHeaps := k.Moments[step], s.stateOf(k).NoHeaps
+	moment, noHeaps := k.Moments[step], s.summaryOf(k.entry).NoHeaps
 	if k.fileSize > 0 {
 		return &moment
 	}
@@ -126,10 +126,10 @@ func (s *Store) takeLoss(m *snapshot.Member) string {
 func (s *Store) NoteRead(k *Kept) {
 	s.mu.Lock()
 	isNews := !k.isReadLogged && !k.finished.IsZero() && k.fileSize == 0
-	k.IsRead, k.isReadLogged = true, k.isReadLogged || isNews
+	k.sum.IsRead, k.isReadLogged = true, k.isReadLogged || isNews
 	s.mu.Unlock()
 	if isNews {
-		s.config.DB.UpdateBriefly(s.saving(k), func(err error) {
+		s.config.DB.UpdateBriefly(s.saving(k.entry), func(err error) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			k.isReadLogged = err == nil
@@ -151,7 +151,7 @@ func (s *Store) Read(name string, at snapshot.Block) ([]byte, error) {
 	if k.fileSize > 0 {
 		return s.readFile(k, at)
 	}
-	text, err := sources.Load(s.config.DB, string(s.stateOf(k).SourcesHash))
+	text, err := sources.Load(s.config.DB, string(s.summaryOf(k).Sources))
 	text = text[min(at.Offset, int64(len(text))):]
 	return text[:min(at.Size, int64(len(text)))], err
 }

@@ -11,18 +11,19 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+	"weak"
 
+	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
-	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
@@ -70,23 +71,6 @@ type Config struct {
 	Audit    func(user, action, detail string)
 }
 
-var (
-	manifests = store.Table[[]byte]("snapshots")
-	states    = store.Table[state]("snapshot-states")
-	// sources has each distinct block of snapshot.Sources once, by its hash. All snapshots of one breakpoint have the same.
-	sources = store.Table[[]byte]("snapshot-sources")
-)
-
-// A state is what can change of a snapshot once it is finished.
-type state struct {
-	SourcesHash []byte `json:"sources_hash,omitempty"`
-	// IsSafe says that all of it has been on two machines.
-	IsSafe bool `json:"is_safe,omitempty"`
-	IsRead bool `json:"is_read,omitempty"`
-	// NoHeaps says why it has only its request's own pages.
-	NoHeaps string `json:"no_heaps,omitempty"`
-}
-
 // A Store is safe for concurrent use.
 type Store struct {
 	config Config
@@ -99,10 +83,10 @@ type Store struct {
 	lost       sync.Map // of error, by hit
 
 	mu       sync.Mutex // may be taken in a transaction; only Segments' lock is taken under it
-	byName   map[string]*Kept
-	byHit    map[string]*Kept // those that are finished, by each moment's id
-	pending  map[*Kept]bool   // drafts, and those that Confirm has yet to find safe
-	files    map[*Kept]bool
+	byName   map[string]*entry
+	byHit    map[string]*entry // those that are finished, by each moment's id
+	pending  map[*entry]bool   // drafts, and those that Confirm has yet to find safe
+	files    map[*entry]bool
 	removed  map[string]time.Time // by name, files that may still be there
 	segments counts[segment.ID]
 	builds   counts[string]
@@ -131,48 +115,26 @@ func (c counts[K]) release(keys ...K) (unneeded []K) {
 	return unneeded
 }
 
-// A Kept snapshot's Manifest does not change once it is finished.
-type Kept struct {
-	snapshot.Manifest
-	Name string
-	// These have the users whom the audit log has named for it since the coordinator started.
-	Readers, Savers sync.Map
-
-	fileSize int64     // zero unless it is a file
-	finished time.Time // zero while it is a draft
-
-	export atomic.Pointer[snapshot.Export]
-
-	// These are guarded by the store.
-	state
-	isReadLogged bool
-	size         int64
-	holds        []segment.ID
-	needs        []string // builds
-}
-
 // Open takes up the snapshots that the log and the folder have.
 func Open(config Config) (*Store, error) {
 	config.Life, config.HeapLife = config.LifeOrDefault(), cmp.Or(config.HeapLife, defaultHeapLife)
 	s := &Store{
-		config: config, hasDefaultQuota: config.Bytes == 0, byName: map[string]*Kept{}, byHit: map[string]*Kept{}, pending: map[*Kept]bool{}, files: map[*Kept]bool{},
+		config: config, hasDefaultQuota: config.Bytes == 0, byName: map[string]*entry{}, byHit: map[string]*entry{}, pending: map[*entry]bool{}, files: map[*entry]bool{},
 		removed: map[string]time.Time{}, segments: counts[segment.ID]{}, builds: counts[string]{}, texts: counts[string]{}, used: map[string]int64{},
 	}
 	err := config.DB.View(func(tx *store.Tx) {
 		if s.hasDefaultQuota {
 			s.config.Bytes = max(leastQuota, quotas.At(tx, defaultKey))
 		}
-		for name, ending := range manifests.From(tx, "") {
-			manifest, err := snapshot.ReadManifest(bytes.NewReader(ending), int64(len(ending)))
-			if err != nil {
-				slog.Warn("cannot read a snapshot", "name", name, "error", err)
+		for name, data := range summaries.From(tx, "") {
+			e := &entry{Name: name}
+			if err := cbor.Unmarshal(data, &e.sum); err != nil || len(e.sum.Hits) == 0 {
+				slog.Error("cannot read a snapshot's summary", "name", name, "error", err)
 				continue
 			}
-			k := &Kept{Manifest: *manifest, Name: name, state: states.At(tx, name)}
-			k.isReadLogged = k.IsRead
-			s.texts.add(string(k.SourcesHash))
-			s.takeNeeds(k)
-			s.list(k, k.Finished, !k.IsSafe)
+			e.isReadLogged = e.sum.IsRead
+			s.takeNeeds(e)
+			s.list(e, time.UnixMicro(e.sum.Finished), !e.sum.IsSafe)
 		}
 	})
 	if err != nil {
@@ -184,37 +146,26 @@ func Open(config Config) (*Store, error) {
 	return s, nil
 }
 
-// takeNeeds has a snapshot hold what its manifest and its state say that it needs, and returns what it held before. It needs s.mu.
-func (s *Store) takeNeeds(k *Kept) (before []segment.ID) {
-	ids, counted, size := map[segment.ID]bool{}, map[image.Chunk]bool{}, int64(0)
-	for part := range k.parts(k.NoHeaps == "") {
-		if !counted[part.Image] {
-			size, counted[part.Image] = size+part.Bytes, true
-		}
-		for id := range part.Needs {
-			ids[id] = true
-		}
+// takeNeeds has a snapshot hold what its summary names. It needs s.mu.
+func (s *Store) takeNeeds(e *entry) {
+	e.sum.share()
+	s.builds.add(e.sum.Builds...)
+	if e.fileSize == 0 {
+		s.texts.add(string(e.sum.Sources))
+		s.segments.add(e.sum.Own...)
+		s.segments.add(e.sum.Heaps...)
+		e.size = e.sum.OwnBytes + e.sum.HeapBytes
 	}
-	if k.fileSize == 0 {
-		before, k.holds = k.holds, slices.Collect(maps.Keys(ids))
-		s.segments.add(k.holds...)
-		s.resize(k, size)
-	}
-	if k.needs == nil {
-		k.needs = k.Builds()
-		s.builds.add(k.needs...)
-	}
-	return before
 }
 
 // resize needs s.mu.
-func (s *Store) resize(k *Kept, size int64) {
-	if s.byName[k.Name] == k && !s.pending[k] {
-		if s.used[k.Owner] += size - k.size; s.used[k.Owner] == 0 {
-			delete(s.used, k.Owner)
+func (s *Store) resize(e *entry, size int64) {
+	if s.byName[e.Name] == e && !s.pending[e] {
+		if s.used[e.sum.Owner] += size - e.size; s.used[e.sum.Owner] == 0 {
+			delete(s.used, e.sum.Owner)
 		}
 	}
-	k.size = size
+	e.size = size
 }
 
 // release deletes those of some segments that no other snapshot holds.
@@ -227,46 +178,46 @@ func (s *Store) release(ids []segment.ID) {
 }
 
 // list lets a finished snapshot be found. It needs s.mu, once the store is open.
-func (s *Store) list(k *Kept, finished time.Time, isPending bool) {
-	s.byName[k.Name], k.finished, s.expireAt = k, finished, minTime(s.expireAt, finished.Add(min(s.config.Life, s.config.HeapLife)))
+func (s *Store) list(e *entry, finished time.Time, isPending bool) {
+	s.byName[e.Name], e.finished, s.expireAt = e, finished, minTime(s.expireAt, finished.Add(min(s.config.Life, s.config.HeapLife)))
 	if isPending {
-		s.pending[k] = true
+		s.pending[e] = true
 	} else {
-		s.used[k.Owner] += k.size
+		s.used[e.sum.Owner] += e.size
 	}
-	s.index(k)
+	s.index(e)
 }
 
 // index needs s.mu. Of two snapshots of one stop, the newer is found, and the older stays until Confirm.
-func (s *Store) index(k *Kept) {
-	if other := s.byHit[k.ID()]; other != nil {
-		if other.finished.After(k.finished) {
-			k = other
+func (s *Store) index(e *entry) {
+	if other := s.byHit[e.id()]; other != nil {
+		if other.finished.After(e.finished) {
+			e = other
 		}
-		s.setPending(k, true)
+		s.setPending(e, true)
 	}
-	for _, moment := range k.Moments {
-		s.byHit[moment.Hit.ID] = k
+	for _, hit := range e.sum.Hits {
+		s.byHit[hit] = e
 	}
 }
 
 // setPending needs s.mu.
-func (s *Store) setPending(k *Kept, isPending bool) {
-	size := k.size
-	if s.resize(k, 0); isPending {
-		s.pending[k] = true
+func (s *Store) setPending(e *entry, isPending bool) {
+	size := e.size
+	if s.resize(e, 0); isPending {
+		s.pending[e] = true
 	} else {
-		delete(s.pending, k)
+		delete(s.pending, e)
 	}
-	s.resize(k, size)
+	s.resize(e, size)
 }
 
 // Begin starts a user's snapshot, which must be finished or removed.
 func (s *Store) Begin(owner string) *Kept {
-	k := &Kept{Manifest: snapshot.Manifest{Owner: owner}, Name: rand.Text()}
+	k := &Kept{snapshot.Manifest{Owner: owner}, &entry{Name: rand.Text(), sum: summary{Owner: owner}}}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.byName[k.Name], s.pending[k] = k, true
+	k.whole, s.byName[k.Name], s.pending[k.entry] = k, k.entry, true
 	return k
 }
 
@@ -283,9 +234,9 @@ func (s *Store) Hold(k *Kept, host string, images ...snapshot.Stored) error {
 	}
 	s.mu.Lock()
 	s.segments.add(ids...)
-	err := s.reserve(k, size)
+	err := s.reserve(k.entry, size)
 	if err == nil {
-		k.holds = append(k.holds, ids...)
+		k.draftHolds = append(k.draftHolds, ids...)
 	}
 	s.mu.Unlock()
 	if s.config.Segments.Add(host, receipts...); err != nil { // even then, so that the host is told to delete them
@@ -302,14 +253,16 @@ func (s *Store) Finish(ctx context.Context, k *Kept, text []byte) error {
 	if _, err := snapshot.ReadManifest(bytes.NewReader(ending), int64(len(ending))); err != nil { // or else a restart would lose it
 		return fmt.Errorf("its list of steps and processes cannot be read back, so it may be too long: %w", err)
 	}
+	sum := summarize(&k.Manifest)
 	s.mu.Lock()
-	k.SourcesHash = hash[:]
-	s.texts.add(string(hash[:]))
-	spare, holds := s.takeNeeds(k), k.holds
+	sum.Sources, sum.IsRead = hash[:], k.sum.IsRead
+	spare, holds := k.draftHolds, slices.Concat(sum.Own, sum.Heaps)
+	k.sum, k.draftHolds = sum, nil
+	s.takeNeeds(k.entry)
 	s.mu.Unlock()
 	s.release(spare)
 	var syncs errgroup.Group
-	for _, build := range k.needs {
+	for _, build := range k.Builds() {
 		syncs.Go(func() error { return s.config.SyncBuild(target.BuildID(build)) })
 	}
 	if err := syncs.Wait(); err != nil {
@@ -326,18 +279,18 @@ func (s *Store) Finish(ctx context.Context, k *Kept, text []byte) error {
 		manifests.Put(tx, k.Name, ending)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		k.IsSafe = isSafe
-		states.Put(tx, k.Name, k.state)
-		k.isReadLogged = k.IsRead
+		k.sum.IsSafe, k.isReadLogged = isSafe, k.sum.IsRead
+		summaries.Put(tx, k.Name, k.sum.encode())
 	})
 	s.mu.Lock()
 	if err != nil { // the next leader may find it committed all the same
 		s.segments.add(holds...)
 		time.AfterFunc(time.Minute, func() { s.release(holds) })
 	} else {
-		s.list(k, k.Finished, true)
+		k.whole, k.lastRead = nil, weak.Make(k)
+		s.list(k.entry, k.Finished, true)
 	}
-	wasRead := k.IsRead
+	wasRead := k.sum.IsRead
 	s.mu.Unlock()
 	if err == nil && wasRead {
 		s.NoteRead(k)
@@ -345,48 +298,48 @@ func (s *Store) Finish(ctx context.Context, k *Kept, text []byte) error {
 	return err
 }
 
-// saving returns the change that commits a listed snapshot's state.
-func (s *Store) saving(k *Kept) func(*store.Tx) {
+// saving returns the change that commits a listed snapshot's summary.
+func (s *Store) saving(e *entry) func(*store.Tx) {
 	return func(tx *store.Tx) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.byName[k.Name] == k && k.fileSize == 0 {
-			states.Put(tx, k.Name, k.state)
+		if s.byName[e.Name] == e && e.fileSize == 0 {
+			summaries.Put(tx, e.Name, e.sum.encode())
 		}
 	}
 }
 
 // unlist needs s.mu.
-func (s *Store) unlist(k *Kept) {
-	wasPending := s.pending[k]
-	s.setPending(k, true)
-	delete(s.pending, k)
-	delete(s.files, k)
-	if delete(s.byName, k.Name); k.fileSize > 0 {
-		s.removed[k.Name] = time.Now()
+func (s *Store) unlist(e *entry) {
+	wasPending := s.pending[e]
+	s.setPending(e, true)
+	delete(s.pending, e)
+	delete(s.files, e)
+	if delete(s.byName, e.Name); e.fileSize > 0 {
+		s.removed[e.Name] = time.Now()
 	}
-	if k.finished.IsZero() {
+	if e.finished.IsZero() {
 		return
 	}
-	for _, moment := range k.Moments {
-		if s.byHit[moment.Hit.ID] == k {
-			delete(s.byHit, moment.Hit.ID)
+	for _, hit := range e.sum.Hits {
+		if s.byHit[hit] == e {
+			delete(s.byHit, hit)
 		}
 	}
 	if wasPending {
-		for _, older := range s.versionsOf(k) {
+		for _, older := range s.versionsOf(e) {
 			s.index(older)
 		}
 	}
 }
 
 // versionsOf returns the other snapshots of the same stop. It needs s.mu.
-func (s *Store) versionsOf(k *Kept) (others []*Kept) {
-	if kind := k.Moments[0].Hit.Kind; k.Moments[0].Running && kind == api.HitSnapshot { // only a pause can be kept twice
+func (s *Store) versionsOf(e *entry) (others []*entry) {
+	if !e.sum.IsPaused {
 		return nil
 	}
 	for _, other := range s.byName {
-		if other != k && !other.finished.IsZero() && other.ID() == k.ID() {
+		if other != e && !other.finished.IsZero() && other.id() == e.id() {
 			others = append(others, other)
 		}
 	}
@@ -395,48 +348,51 @@ func (s *Store) versionsOf(k *Kept) (others []*Kept) {
 
 // Remove deletes a snapshot. If it was finished, the audit log says who did, or whose it was.
 // It fails if the log may not have heard, and then deletes the snapshot's bytes all the same.
-func (s *Store) Remove(k *Kept, user, action string) error {
+func (s *Store) Remove(k *Kept, user, action string) error { return s.remove(k.entry, user, action) }
+
+func (s *Store) remove(e *entry, user, action string) error {
 	s.mu.Lock()
-	isListed := s.byName[k.Name] == k
+	isListed := s.byName[e.Name] == e
 	if isListed {
-		s.unlist(k)
+		s.unlist(e)
 	}
 	s.mu.Unlock()
 	if !isListed {
 		return nil
 	}
-	return s.erase(user, action, k)
+	return s.erase(user, action, e)
 }
 
 // erase follows unlist. With no user, the audit log names each snapshot's owner.
-func (s *Store) erase(user, action string, all ...*Kept) (err error) {
-	var inLog []*Kept
+func (s *Store) erase(user, action string, all ...*entry) (err error) {
+	var inLog []*entry
 	var holds []segment.ID
-	for _, k := range all {
-		if !k.finished.IsZero() {
-			s.config.Audit(cmp.Or(user, k.Owner), action, "hit "+k.ID())
-		}
-		if k.fileSize > 0 {
-			err = cmp.Or(s.eraseFile(k), err)
-		} else if k.SourcesHash != nil {
-			inLog = append(inLog, k)
+	for _, e := range all {
+		if !e.finished.IsZero() {
+			s.config.Audit(cmp.Or(user, e.sum.Owner), action, "hit "+e.id())
 		}
 		s.mu.Lock()
-		s.builds.release(k.needs...)
-		holds, k.holds = append(holds, k.holds...), nil
+		s.builds.release(e.sum.Builds...)
+		if e.sum.Sources != nil {
+			inLog, holds = append(inLog, e), append(append(holds, e.sum.Own...), e.sum.Heaps...)
+		}
+		holds = append(holds, e.draftHolds...)
 		s.mu.Unlock()
+		if e.fileSize > 0 {
+			err = cmp.Or(s.eraseFile(e), err)
+		}
 	}
 	defer s.release(holds)
 	if len(inLog) == 0 {
 		return err
 	}
-	return cmp.Or(store.InBatches(s.config.DB, slices.Values(inLog), func(*Kept) int { return 0 }, func(tx *store.Tx, batch []*Kept) {
+	return cmp.Or(store.InBatches(s.config.DB, slices.Values(inLog), func(*entry) int { return 0 }, func(tx *store.Tx, batch []*entry) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		for _, k := range batch {
-			manifests.Delete(tx, k.Name)
-			states.Delete(tx, k.Name)
-			for _, hash := range s.texts.release(string(k.SourcesHash)) {
+		for _, e := range batch {
+			manifests.Delete(tx, e.Name)
+			summaries.Delete(tx, e.Name)
+			for _, hash := range s.texts.release(string(e.sum.Sources)) {
 				sources.Delete(tx, hash)
 			}
 		}
@@ -444,35 +400,28 @@ func (s *Store) erase(user, action string, all ...*Kept) (err error) {
 }
 
 // List returns the finished snapshots, oldest first.
-func (s *Store) List() []*Kept {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return finishedOf(slices.Collect(maps.Values(s.byName)))
-}
-
-func finishedOf(all []*Kept) []*Kept {
-	all = slices.DeleteFunc(all, func(k *Kept) bool { return k.finished.IsZero() })
-	slices.SortFunc(all, compareAges)
-	return all
-}
+func (s *Store) List() []*Kept { return s.loadFinished(maps.Values(s.byName)) }
 
 // Pending returns the finished snapshots that may not be safe yet, oldest first.
-func (s *Store) Pending() []*Kept {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return finishedOf(slices.Collect(maps.Keys(s.pending)))
-}
+func (s *Store) Pending() []*Kept { return s.loadFinished(maps.Keys(s.pending)) }
 
-// compareAges puts the older first. An earlier release's backup gives all its snapshots one time.
-func compareAges(a, b *Kept) int {
-	return cmp.Or(a.finished.Compare(b.finished), a.Moments[0].Hit.Time.Compare(b.Moments[0].Hit.Time))
+func (s *Store) loadFinished(entries iter.Seq[*entry]) []*Kept {
+	s.mu.Lock()
+	all := slices.DeleteFunc(slices.Collect(entries), func(e *entry) bool { return e.finished.IsZero() })
+	s.mu.Unlock()
+	slices.SortFunc(all, compareAges)
+	return s.load(all...)
 }
 
 // Find returns the snapshot that has a hit or a step, or nil.
 func (s *Store) Find(hit string) *Kept {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.byHit[hit]
+	e := s.byHit[hit]
+	s.mu.Unlock()
+	if e == nil {
+		return nil
+	}
+	return cmp.Or(s.load(e)...)
 }
 
 // Needs reports whether some snapshot needs a build.
