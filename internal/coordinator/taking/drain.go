@@ -13,16 +13,17 @@ import (
 const drainStall = 10 * time.Second
 
 // Drain waits until the snapshots that are being stored now are safe or have failed, since they would end with this leader.
-// Their size does not matter: it gives up only if nothing is moving, either from a host or to another coordinator.
+// Their size does not matter: it gives up only if nothing is moving, either to a disk or between two.
 func (c *Service) Drain(ctx context.Context) {
-	const period = 50 * time.Millisecond
+	const period, leastProgress = 50 * time.Millisecond, 8 << 20 // more than hits add to the disks meanwhile
 	awaited, movedAt := c.unstored(), time.Now()
 	if len(awaited) > 0 {
 		slog.Info("waiting for snapshots to be stored before shutting down", "hits", awaited)
 	}
+	_, written := c.Segments.Room()
 	for len(awaited) > 0 && ctx.Err() == nil {
-		if slices.ContainsFunc(awaited, c.isBeingMirrored) {
-			movedAt = time.Now()
+		if _, used := c.Segments.Room(); used > written+leastProgress || slices.ContainsFunc(awaited, c.isBeingMirrored) {
+			movedAt, written = time.Now(), used
 		}
 		if min(time.Since(movedAt), time.Since(c.Backlog.MovedAt())) > drainStall {
 			slog.Warn("shutting down with snapshots that cannot be stored", "hits", awaited)
