@@ -33,6 +33,8 @@ type Memory struct {
 	Ranges []Range `cbor:"1,keyasint"`
 	Bytes  []byte  `cbor:"2,keyasint,omitempty"`
 	Chunks []Chunk `cbor:"4,keyasint,omitempty"`
+	// Layers, if there are any, divide the Chunks among them, in order. Those then have only the live words of the Ranges.
+	Layers []Layer `cbor:"9,keyasint,omitempty"`
 	// Changed lists, in order, the words that differed between two reads.
 	Changed []uint64 `cbor:"3,keyasint,omitempty"`
 
@@ -47,6 +49,9 @@ type Memory struct {
 	ordered []Range
 	starts  []uint64
 }
+
+// A Layer is a sparse copy of memory, which hides the layers after it. It has the number of the first page in each of its chunks.
+type Layer []uint64
 
 // A Chunk is a block of a segment, or with no Segment some bytes of the file that has the image.
 type Chunk struct {
@@ -63,6 +68,8 @@ type Coding uint8
 const (
 	Zstd       Coding = 0
 	S2ThenZstd Coding = 1
+	// Lines is for the chunks of Layers. Package snapshot describes it.
+	Lines Coding = 2
 )
 
 // A Store has the contents that an image does not hold itself.

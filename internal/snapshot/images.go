@@ -111,7 +111,10 @@ func (f File) Base(m *image.Memory, depth int) (*image.Memory, error) {
 }
 
 // ReadCopied implements image.Store.
-func (f File) ReadCopied(m *image.Memory, buf []byte, _, offset uint64) (int, error) {
+func (f File) ReadCopied(m *image.Memory, buf []byte, addr, offset uint64) (int, error) {
+	if len(m.Layers) > 0 {
+		return f.readLayers(m, buf, addr)
+	}
 	if offset/ChunkSize >= uint64(len(m.Chunks)) {
 		return 0, ErrDamaged
 	}

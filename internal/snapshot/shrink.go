@@ -48,6 +48,8 @@ func (f File) chunk(at image.Chunk) ([]byte, error) {
 	switch at.Coding {
 	case image.Zstd:
 		return expand(f, at, ChunkSize)
+	case image.Lines:
+		return expand(f, at, largestLayerChunk)
 	case image.S2ThenZstd:
 		shrunk, err := expand(f, at, s2.MaxEncodedLen(ChunkSize))
 		if err != nil {
