@@ -56,10 +56,11 @@ func TestASnapshotHasAllThatLivesAndNoGarbage(t *testing.T) {
 }
 
 // The chain was made after the bulk, and is far longer than a search by pointers goes.
-func TestALargeProcessFillsItsBudgetWithSmallObjectsFirst(t *testing.T) {
+func TestAProcessThatIsLargerThanItsHostsMemoryForCopiesIsWhole(t *testing.T) {
 	t.Parallel()
 	u, hit := takeAttic(t, 96, "--snapshot-memory", "64MB")
-	has(t, hit.Note, "only the 56.0 MiB")
+	equal(t, "the note", hit.Note, "")
+	equal(t, "the bulk", u.Print("len(main.bulk[95][900000:900008]) + int(main.bulk[95][900000]) < 300", "--hit", hit.ID), "true")
 	equal(t, "a value of the request", u.Print("*own.Label", "--hit", hit.ID), `"box 8"`)
 	at := "main.chain"
 	for hop := 1; hop <= 20; hop++ {
@@ -69,7 +70,7 @@ func TestALargeProcessFillsItsBudgetWithSmallObjectsFirst(t *testing.T) {
 	}
 }
 
-// A snapshot takes the chunks that have not changed from its process's last one.
+// A snapshot shares what has not changed with its process's last one.
 func TestASnapshotOutlivesDamageToTheOneBeforeAndItsRemoval(t *testing.T) {
 	t.Parallel()
 	u, first := takeAttic(t, 8)
@@ -94,4 +95,34 @@ func TestASnapshotOutlivesDamageToTheOneBeforeAndItsRemoval(t *testing.T) {
 	compare(t, "once the earlier ones are gone", read(third), want)
 	u.Do("discard", "--hit", third.ID)
 	compare(t, "with none before it", read(take()), want)
+}
+
+func TestALaterSnapshotStoresOnlyWhatHasChanged(t *testing.T) {
+	t.Parallel()
+	u, first := takeAttic(t, 8)
+	const far = "main.bulk[7][900000:900008]"
+	second := awaitStored(u, awaitHits(u, rig.Ask[api.Breakpoint](u, "break", "attic", "main.visit", "--snapshot").ID)[0])
+	equal(t, "a value that has not changed", u.Print(far, "--hit", second.ID), u.Print(far, "--hit", first.ID))
+	if list := rig.Ask[api.SnapshotList](u, "snapshots").Snapshots; list[0].Bytes < 8<<20 || list[1].Bytes > 256<<10 {
+		t.Errorf("the first takes %d bytes, and the second %d", list[0].Bytes, list[1].Bytes)
+	}
+}
+
+func TestARequestsOwnMemoryGivesItsStackAndStepsOnceTheHeapsHaveGone(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"--pause", "--pause=false"} {
+		a := startAtlas(t, fleettest.Config{CoordinatorArgs: []string{"--heap-life", "1s"}}, 8)
+		u := a.Admin
+		hit := awaitStored(u, a.take(u, 7, "router", route, "--snapshot", way))
+		rig.Until(t, "its heaps have gone", func() bool {
+			return strings.Contains(rig.Ask[api.SnapshotList](u, "snapshots").Snapshots[0].Hit.Note, "heaps expired")
+		})
+		has(t, u.Do("stack", "--hit", hit.ID), "main.router", "main.ask", "main.front")
+		has(t, u.Do("tree", "--hit", hit.ID), "main.ledger")
+		equal(t, "a value near the request", u.Print("start.Next.Next.Miles[1]", "--hit", hit.ID), "81")
+		equal(t, "a caller's value", u.Print("r.URL.RawQuery", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"from=c7"`)
+		far, err := u.Run(t.Context(), "print", "main.ballast[5][70000]", "--hit", hit.ID)
+		has(t, fmt.Sprint(far, err), "not captured")
+		checkSteps(u, hit)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -94,19 +95,20 @@ func TestASnapshotThatIsLostBeforeItIsStoredSaysSo(t *testing.T) {
 	})
 	u.Refused("the coordinator restarted", "goroutines", "--hit", hit.ID)
 	has(t, rig.Ask[api.Stack](u, "stack", "--hit", hit.ID).Hit.Note, "no snapshot was kept: the coordinator restarted")
-	equal(t, "the next one's note, though the lost copy filled the buffer", awaitStored(u, a.take(u, 8, "router", route, "--snapshot")).Note, "")
+	equal(t, "the next one's note", awaitStored(u, a.take(u, 8, "router", route, "--snapshot")).Note, "")
 }
 
-// The router's host has room for one copy, which takes over a second to leave.
+// The hosts' disks stall until copies wait for their turn.
 func TestSnapshotsQueueAndNoneIsCutShort(t *testing.T) {
 	t.Parallel()
-	t.Run("in pauses", func(t *testing.T) { checkQueue(t, "--pause", api.Copying) })
-	t.Run("as forks", func(t *testing.T) { checkQueue(t, "--pause=false", api.Storing) })
+	t.Run("in pauses", func(t *testing.T) { checkQueue(t, "--pause") })
+	t.Run("as forks", func(t *testing.T) { checkQueue(t, "--pause=false") })
 }
 
-func checkQueue(t *testing.T, way string, waiting api.JobStage) {
+func checkQueue(t *testing.T, way string) {
 	t.Parallel()
 	a := startFarAtlas(t, 48, 40*time.Millisecond, "--snapshot-memory", "80MB")
+	resume := a.stallDisks()
 	crowded, enough := context.WithCancel(t.Context())
 	defer enough()
 	var users []rig.User
@@ -124,10 +126,11 @@ func checkQueue(t *testing.T, way string, waiting api.JobStage) {
 			}
 		})
 	}
-	rig.Until(t, "a snapshot waits for room behind another", func() bool {
-		return slices.ContainsFunc(rig.Must(a.Status(t.Context())).Jobs, func(j api.Job) bool { return j.Stage == waiting && j.Place > 1 })
+	rig.Until(t, "a snapshot waits behind another", func() bool {
+		return slices.ContainsFunc(rig.Must(a.Status(t.Context())).Jobs, func(j api.Job) bool { return j.Stage == api.Storing && j.Place > 1 })
 	})
 	enough()
+	resume()
 	crowd.Wait()
 	a.Network.Heal()
 	for i, u := range users {
@@ -157,14 +160,13 @@ func TestAStalledReaderDoesNotHoldTheFleet(t *testing.T) {
 	has(t, a.ask(2)(), "9c2")
 	hits := awaitBothPasses(u, b.ID)
 	kill()
-	equal(t, "the first one's note", hits[0].Note, "")
-	has(t, hits[1].Note, "router: only the", "could not leave its host")
 	for i, hit := range hits {
+		equal(t, "the note", awaitStored(u, hit).Note, "")
+		equal(t, "a far value", u.Print("main.ballast[47][70000]", "--hit", hit.ID), "48")
 		equal(t, "the city", u.Print("start.Name", "--hit", awaitStored(u, hit).ID), fmt.Sprintf(`"c%d"`, i+1))
 	}
 }
 
-// The buffer has room for one copy, so the second stays a fork.
 func TestForksOutwaitAStalledReader(t *testing.T) {
 	t.Parallel()
 	a := startAtlas(t, fleettest.Config{AgentArgs: []string{"--snapshot-memory", "80MB"}}, 48)
@@ -180,4 +182,33 @@ func TestForksOutwaitAStalledReader(t *testing.T) {
 		equal(t, "the city", u.Print("start.Name", "--hit", hit.ID), fmt.Sprintf(`"c%d"`, i+1))
 		equal(t, "a far value", u.Print("main.ballast[47][70000]", "--hit", hit.ID), "48")
 	}
+}
+
+// A fork that waits for a stalled disk puts its process past its pace.
+func TestPastItsPaceALargeProcessStillGivesItsRequest(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 110)
+	u := a.Admin
+	awaitStored(u, a.take(u, 1, "router", route, "--snapshot"))
+	resume := a.stallDisks()
+	var hit api.Hit
+	rig.Until(t, "a snapshot is past the pace", func() bool {
+		hit = a.take(u, 7, "router", route, "--snapshot")
+		return strings.Contains(hit.Note, "too large to be copied whole this often")
+	})
+	resume()
+	hit = awaitStored(u, hit)
+	equal(t, "the hit", fmt.Sprint(hit.Kind, hit.Kept, hit.LetGo), "snapshottrue false")
+	equal(t, "a value near the request", u.Print("start.Next.Next.Miles[1]", "--hit", hit.ID), "81")
+	equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"c7"`)
+	checkSteps(u, hit)
+	equal(t, "whether a snapshot paused the fleet", strings.Contains(u.Do("snapshots"), " paused "), false)
+}
+
+// checkSteps takes private steps through the router's loop, for the city 7.
+func checkSteps(u rig.User, hit api.Hit) {
+	u.T.Helper()
+	line := fmt.Sprint("main.go:", lineOf("_, _ = fmt.Fprint(w, total"))
+	stepped := rig.Ask[api.CopyStep](u, "until", "router", line, "--hit", hit.ID).Hit.ID
+	equal(u.T, "the total after private steps", u.Print("total", "--hit", stepped), "24")
 }

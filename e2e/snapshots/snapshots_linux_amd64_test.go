@@ -214,31 +214,28 @@ func TestAStopOutlastsItsHoldAndThenExpires(t *testing.T) {
 	a.Admin.Refused("has no snapshot", "goroutines", "--hit", hit.ID)
 }
 
-func TestALargeHeapIsKeptInPart(t *testing.T) {
+func TestARecordOfALargeHeapIsWhole(t *testing.T) {
 	t.Parallel()
 	a := startAtlas(t, fleettest.Config{AgentArgs: []string{"--snapshot-memory", "40MB"}}, 64)
+	checkLargeRecord(t, a) // in forks
+	a.replaceUnforkable(1, "router", 64)
+	checkLargeRecord(t, a) // on the disk
+}
+
+func checkLargeRecord(t *testing.T, a atlas) {
 	u := a.Admin
 	hit := a.take(u, 9, "router", route, "--record", "3")
-	has(t, hit.Note, "router: only the", "40 MiB at a time")
-	has(t, u.Do("stack", "--hit", hit.ID), "router: only the", "main.router", "main.front")
+	equal(t, "the note", hit.Note, "")
+	has(t, u.Do("stack", "--hit", hit.ID), "main.router", "main.front")
 	equal(t, "a value near the request", u.Print("start.Next.Next.Miles[1]", "--hit", hit.ID), "121")
 	equal(t, "a global", u.Print("len(main.ballast)", "--hit", hit.ID), "64")
 	goroutines := u.Do("goroutines", "--hit", hit.ID)
 	has(t, goroutines, "main.main")
 	equal(t, "whether some goroutines were left out", strings.Contains(goroutines, "perhaps ended"), false)
 	equal(t, "the last step's total", u.Print("total", "--hit", rig.Ask[api.StepList](u, "steps", "--hit", hit.ID).Steps[3].ID), "9")
-	lacking := 0
-	for i := range 16 {
+	for i, step := range slices.Repeat(rig.Ask[api.StepList](u, "steps", "--hit", hit.ID).Steps, 4) {
 		block, at := 4*i, 8000*i
-		value, err := fleettest.Ask[api.Variable](t.Context(), u.Client, "print", fmt.Sprintf("main.ballast[%d][%d]", block, at), "--hit", hit.ID)
-		if strings.Contains(fmt.Sprint(value.Value, err), "not captured") {
-			lacking++
-		} else if value.Value != fmt.Sprint(block+at%7+1) {
-			t.Errorf("element %d of block %d is %q (%v)", at, block, value.Value, err)
-		}
-	}
-	if lacking == 0 {
-		t.Error("nothing was left out")
+		equal(t, "a far value", u.Print(fmt.Sprintf("main.ballast[%d][%d]", block, at), "--hit", step.ID), fmt.Sprint(block+at%7+1))
 	}
 }
 
@@ -248,11 +245,11 @@ func TestARequestIsKeptAmongManyGoroutines(t *testing.T) {
 	t.Parallel()
 	a := startCrowdedAtlas(t, fleettest.Config{AgentArgs: []string{"--snapshot-memory", "64MB"}}, 0, *idleGoroutines)
 	u := a.Admin
-	hit := a.take(u, 9, "router", route, "--snapshot")
-	has(t, hit.Note, "only the", "and 2 more processes are not whole")
+	hit := awaitStored(u, a.take(u, 9, "router", route, "--snapshot"))
+	equal(t, "the note", hit.Note, "")
 	has(t, u.Do("stack", "--hit", hit.ID), "main.router", "main.ask", "main.front")
 	has(t, u.Do("tree", "--hit", hit.ID), "main.ledger")
-	has(t, u.Do("goroutines", "--hit", hit.ID), "not captured, and perhaps ended")
+	equal(t, "whether some goroutines were left out", strings.Contains(u.Do("goroutines", "--hit", hit.ID), "perhaps ended"), false)
 	equal(t, "a value near the request", u.Print("start.Next.Name", "--hit", hit.ID), `"c10"`)
 	frames := rig.Ask[api.Stack](u, "stack", "--hit", hit.ID).Frames
 	front := slices.IndexFunc(frames, func(f api.Frame) bool { return f.Function == "main.front" })
@@ -261,7 +258,7 @@ func TestARequestIsKeptAmongManyGoroutines(t *testing.T) {
 	for i, host := range a.Hosts {
 		peak := rig.Must(rig.Must(procfs.NewProc(rig.Must(host.AgentPID(t.Context())))).NewStatus()).VmHWM >> 20
 		if t.Logf("agent %d had %d MiB at most", i, peak); peak > 64+100 {
-			t.Errorf("that is far more than its buffer")
+			t.Errorf("that is far more than its memory for copies")
 		}
 	}
 }

@@ -15,9 +15,9 @@ func TestAPauseByHandIsKeptWholeOrStays(t *testing.T) {
 		config  fleettest.Config
 		refusal string
 	}{
-		"too large to fork": {},
-		"over the quota":    {fleettest.Config{CoordinatorArgs: []string{"--snapshot-disk", "80MB"}}, "larger than a user's quota"},
-		"over the buffer":   {fleettest.Config{AgentArgs: []string{"--snapshot-memory", "64MB"}}, "has only a part of it (router: "},
+		"with a large process":       {},
+		"over the quota":             {fleettest.Config{CoordinatorArgs: []string{"--snapshot-disk", "80MB"}}, "larger than a user's quota"},
+		"over the memory for copies": {config: fleettest.Config{AgentArgs: []string{"--snapshot-memory", "64MB"}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

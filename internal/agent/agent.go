@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,7 @@ import (
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/migrate"
 	"lull.example/lull/internal/segment"
+	"lull.example/lull/internal/snapshot/dump"
 )
 
 // Config says how to run an agent. Only Home is required once it has joined.
@@ -50,7 +52,7 @@ type Config struct {
 	Advertise      string // where others reach it, if not at Listen
 	Users          []int  // who may start services, besides its own user and root
 	PodDir         string // if set, it serves pods through this folder, and nobody else
-	SnapshotMemory int    // the most that it lends to snapshots at a time
+	SnapshotMemory int    // the most that copies of paused processes take before they go to the disk
 	Disk           int64  // the most that its segments take, or zero for the default
 	// Hold, if set, has the watchdog keep the files of a folder that has been removed.
 	Hold func(members.RunDir) `json:"-"`
@@ -205,7 +207,8 @@ func (a *agent) open() (err error) {
 	a.pauses = pause.NewOwner(a.ctx, freezing)
 	a.parked.Pauses = a.pauses
 	a.lending = &lend.Lender{Members: &a.members, Parked: &a.parked, Pauses: a.pauses, Segments: a.segments}
-	a.keeping = lend.NewCopies(a.ctx, *a.lending, a.config.SnapshotMemory, a.orders, a.governor, a.dip)
+	helpers := lend.Helpers{Spools: dump.NewSpools(filepath.Dir(a.config.Home.AgentSegments()), a.config.SnapshotMemory), Dip: a.dip}
+	a.keeping = lend.NewCopies(a.ctx, *a.lending, helpers, a.orders, a.governor)
 	a.hits.copies = a.keeping
 	a.steps = step.NewRunner(a.ctx, step.Config{
 		Members: &a.members, Parked: &a.parked, Pauses: a.pauses, Uplink: &a.uplink, Page: a.page, Plans: maker.Get, Describe: a.describeStep,

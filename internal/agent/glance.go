@@ -235,7 +235,7 @@ func (v *visit) verdictContext() context.Context {
 	return v.Context()
 }
 
-// dip is a lend.Dip.
+// dip is that of lend.Helpers.
 func (h *host) dip(freeze, seen time.Duration) bool {
 	clock := h.clock.Load()
 	return clock != nil && clock.Dip(freeze, seen)

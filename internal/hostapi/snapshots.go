@@ -15,17 +15,19 @@ import (
 var (
 	// Survey, from the coordinator, waits for a process to be frozen, and says where a request goes on from it.
 	Survey = rpc.NewMethod[Start, Surveyed]("agent/survey")
-	// Dump, from the coordinator, waits likewise and copies the process into its host's buffer.
+	// Dump, from the coordinator, waits likewise and has the host hold a copy of the process under a name.
 	Dump = rpc.NewMethod[DumpRequest, Dumped]("agent/dump")
-	// GetDump, from a reader, describes the copy with a name. The first call has the agent leave out its dead pages.
+	// GetDump, from a reader, describes the copy with a name.
 	GetDump = rpc.NewMethod[string, image.Image]("agent/get-dump")
 	// LookAhead, from a reader, returns what the stack in that copy is likely to need. Read gives the rest.
 	LookAhead = rpc.NewMethod[string, View]("agent/look-ahead")
 	// WriteDump, from the coordinator, puts that copy in segments on its host's disk. The segments stay pinned until DropDump.
 	WriteDump = rpc.NewMethod[string, Written]("agent/write-dump")
-	// RenewDump and DropDump, from the coordinator, keep that copy for another DumpLife, and free it.
-	RenewDump = rpc.NewMethod[string, api.None]("agent/renew-dump")
-	DropDump  = rpc.NewMethod[string, api.None]("agent/drop-dump")
+	// RenewDump, from the coordinator, keeps that copy for another DumpLife. It reports whether the host is getting on with some WriteDump.
+	RenewDump = rpc.NewMethod[string, bool]("agent/renew-dump")
+	// FreeDump gives back the memory of a copy that is read from its segments now. DropDump does that too, and forgets the name.
+	FreeDump = rpc.NewMethod[string, api.None]("agent/free-dump")
+	DropDump = rpc.NewMethod[string, api.None]("agent/drop-dump")
 	// AwaitSnapshot, from the agent of a hit, returns once its snapshot can be read or has failed.
 	AwaitSnapshot = rpc.NewMethod[string, Taken]("host/await-snapshot")
 	// AwaitStored returns once that is safe too.
@@ -125,22 +127,14 @@ type DumpRequest struct {
 	G          uint64   `json:"g,omitempty"`          // the address of its goroutine, if the start has neither a hit nor a link
 	Goroutines []uint64 `json:"goroutines,omitempty"` // the addresses of more that work for it
 	Name       string   `json:"name"`
-	// Request is the same for the copies of one request at one moment, and Taker for all that one coordinator asks for.
-	Request string `json:"request"`
-	Taker   string `json:"taker"`
 	// Record is set for the steps of one, and Follows if the coordinator has the process's last dump for it.
 	Record   string `json:"record,omitempty"`
 	Follows  bool   `json:"follows,omitempty"`
 	HasBuild bool   `json:"has_build,omitempty"` // as in a CopyRequest
 	// Step is the id of a record's hit, in the request for that hit's own process. The next step may run that process once it is copied.
 	Step string `json:"step,omitempty"`
-	// Wait is how long the copy may wait for room in its host's buffer. After that, TakeAnyRoom lets it be partial.
-	Wait        time.Duration `json:"wait,omitempty"`
-	TakeAnyRoom bool          `json:"take_any_room,omitempty"`
 	// IsGlanced says that the copy is to be made from the glance with its name.
 	IsGlanced bool `json:"is_glanced,omitempty"`
-	// MayPreview lets the host make no copy yet, if readers can read the glance's fork instead.
-	MayPreview bool `json:"may_preview,omitempty"`
 	// ReadSoon says that the copy may be read before it is stored.
 	ReadSoon bool `json:"read_soon,omitempty"`
 	// StackLinks asks for the process's parts of the snapshot's stack: one for each call that it waits on. The zero link stands for the hit, or for G.
@@ -149,10 +143,6 @@ type DumpRequest struct {
 
 // Dumped answers a DumpRequest.
 type Dumped struct {
-	// NoRoom says that there is no copy, because others fill the buffer.
-	NoRoom bool `json:"no_room,omitempty"`
-	// IsPreview says that there is none yet, so another Dump must follow. Readers can use the name as if there were.
-	IsPreview bool `json:"is_preview,omitempty"`
 	// Unchanged says that there is none, because the process has not run since the dump that it follows.
 	Unchanged bool `json:"unchanged,omitempty"`
 
@@ -165,7 +155,7 @@ type Dumped struct {
 	NeedsPause bool `json:"needs_pause,omitempty"`
 	// Surveyed is set for a request that has a Step.
 	Surveyed Surveyed `json:"surveyed,omitzero"`
-	// Crowded says that the host has little room for more, until its copies are fetched.
+	// Crowded says that the host has little room for more, until its copies are written.
 	Crowded bool `json:"crowded,omitempty"`
 }
 
@@ -175,6 +165,8 @@ type Written struct {
 	Whole snapshot.Stored `json:"whole,omitzero"`
 	Own   snapshot.Stored `json:"own,omitzero"`
 	Lacks string          `json:"lacks,omitempty"`
+	// NeedsPause is as in Dumped. It may have become true since.
+	NeedsPause bool `json:"needs_pause,omitempty"`
 }
 
 // Taken says whether a hit has a snapshot, and what that lacks or why it has none.

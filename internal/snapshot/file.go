@@ -178,8 +178,8 @@ var (
 
 	compressor = sync.OnceValue(func() *zstd.Encoder {
 		atOnce := min(8, max(1, runtime.GOMAXPROCS(0)*2/3)) // the other cores are for those who read
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(ChunkSize), zstd.WithEncoderConcurrency(atOnce),
-			zstd.WithAllLitEntropyCompression(true)) // Shrink leaves few repeats, and such a block would otherwise be stored as it is
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(2*ChunkSize), zstd.WithEncoderConcurrency(atOnce),
+			zstd.WithAllLitEntropyCompression(true)) // a block with few repeats would otherwise be stored as it is
 		return e
 	})
 	expander = sync.OnceValue(func() *zstd.Decoder {

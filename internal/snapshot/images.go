@@ -18,12 +18,6 @@ const (
 	ChunkSize = 16 * PageSize
 )
 
-// A Sum stands for the bytes of a chunk, while that is on its host. No file has it.
-type Sum [2]uint64
-
-// ChunkCount counts the chunks that hold an image's contents.
-func ChunkCount(m *image.Image) int { return (m.Memory.Size() + ChunkSize - 1) / ChunkSize }
-
 // Chunk returns a block as an image names it.
 func (b Block) Chunk(coding image.Coding) image.Chunk {
 	return image.Chunk{Offset: b.Offset, Size: b.Size, Coding: coding}

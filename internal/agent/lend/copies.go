@@ -1,21 +1,22 @@
 package lend
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/orders"
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/snapshot/dump"
 	"lull.example/lull/internal/target"
@@ -24,33 +25,42 @@ import (
 const (
 	// warmPeriod is how often a host makes ready for snapshots, while some breakpoint takes them.
 	warmPeriod = 2 * time.Second
-	// warmPatience is how long setting a breakpoint waits for the buffer to be touched.
-	warmPatience = 300 * time.Millisecond
 	// aheadSize bounds what is picked out for the first reading of a copy's stack.
 	aheadSize = 256 << 10
+	// largestSpooled is the largest frozen process that is copied in the pause. A larger one is forked if it can be, which is quicker.
+	largestSpooled = 32 << 20
 )
 
-// A Copies copies members, and keeps the copies until they have been fetched.
+// A Copies copies members, and holds the copies until they have been written.
 type Copies struct {
 	Lender
+	Helpers
 	ctx       context.Context
 	orders    *orders.Copy
 	governor  *governor.Governor
-	buffer    *dump.Buffer
 	leases    leases
-	early     sync.Map // of what returns a *dump.Copy, by earlyKey
+	early     sync.Map // of what returns a *heldCopy, by earlyKey
 	glances   glances
 	forks     forkRoom
 	fitness   fitnesses
 	slowForks slowForks
 	heaps     heaps
-	dip       Dip
+	histories histories
 	storing   pace
+	wroteAt   atomic.Int64 // when writing last made progress
 	ledSince  atomic.Int64 // as in the last welcome
-	isAsked   atomic.Bool  // that leader has asked for a copy, so the leases are not an earlier one's
 
 	mu    sync.Mutex
 	bases map[baseKey]*base
+}
+
+// Helpers are the other parts of the agent that a Copies uses.
+type Helpers struct {
+	Spools *dump.Spools
+	// Dip slows the host's clock so that a freeze, which begins now, shows as at most seen. It reports whether it could.
+	Dip func(freeze, seen time.Duration) bool
+	// Steps returns what a private step from a thread will read. It may be nil.
+	Steps func(context.Context, *members.Member, io.ReaderAt, trap.Registers) ([]image.Range, error)
 }
 
 // A base is a process's last copy for a record.
@@ -66,28 +76,17 @@ type (
 	}
 )
 
-// A Dip slows the host's clock so that a freeze, which begins now, shows as at most seen. It reports whether it could.
-type Dip func(freeze, seen time.Duration) bool
-
-// NewCopies returns one that holds at most some bytes at a time.
-func NewCopies(ctx context.Context, from Lender, memory int, current *orders.Copy, budget *governor.Governor, dip Dip) *Copies {
-	return &Copies{
-		Lender: from, ctx: ctx, orders: current, governor: budget, dip: dip,
-		buffer: dump.NewBuffer(memory), bases: map[baseKey]*base{},
-	}
+// NewCopies returns one that holds nothing yet.
+func NewCopies(ctx context.Context, from Lender, with Helpers, current *orders.Copy, budget *governor.Governor) *Copies {
+	return &Copies{Lender: from, Helpers: with, ctx: ctx, orders: current, governor: budget, bases: map[baseKey]*base{}}
 }
 
-// Expect makes ready for the snapshots of a new breakpoint. Only a copy in a pause is worth waiting for the buffer.
+// Expect makes ready for the snapshots of a new breakpoint.
 func (a *Copies) Expect() {
 	if a.hasBreakpoint(hostapi.Intent.Keeps) {
 		a.heaps.want()
 	}
-	if a.hasBreakpoint(pausesToCopy) {
-		a.warm(warmPatience)
-	}
 }
-
-func pausesToCopy(intent hostapi.Intent) bool { return intent.Keeps() && intent.CanStop() }
 
 func (a *Copies) hasBreakpoint(matches func(hostapi.Intent) bool) bool {
 	for _, intent := range a.orders.Get().Intents.ByID {
@@ -96,23 +95,6 @@ func (a *Copies) hasBreakpoint(matches func(hostapi.Intent) bool) bool {
 		}
 	}
 	return false
-}
-
-// warm touches as much of the buffer as a deep request could need.
-func (a *Copies) warm(patience time.Duration) {
-	const deepRequest = 10
-	var sizes []int
-	for _, m := range a.Members.Living() {
-		sizes = append(sizes, proc.Written(m.PID))
-	}
-	slices.Sort(sizes)
-	total := 0
-	for _, size := range sizes[max(0, len(sizes)-deepRequest):] {
-		total += size + size/4
-	}
-	ctx, cancel := context.WithTimeout(a.ctx, patience)
-	defer cancel()
-	a.buffer.Warm(ctx, total)
 }
 
 // threadOf returns the thread of a start's hit, or nil if it has no hit.
@@ -128,14 +110,25 @@ func (a *Copies) threadOf(m *members.Member, start hostapi.Start) (*target.Threa
 	return &thread, err
 }
 
+// stepRanges has none if the member's code is not loaded yet.
+func (a *Copies) stepRanges(ctx context.Context, m *members.Member, memory io.ReaderAt, at trap.Registers) (ranges []image.Range) {
+	if a.Steps != nil {
+		ranges, _ = a.Steps(ctx, m, memory, at)
+	}
+	return ranges
+}
+
 // Dump answers the call of that name.
 func (a *Copies) Dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
-	reply, err := a.dump(ctx, request)
+	if request.IsGlanced {
+		return a.dumpGlanced(request)
+	}
+	reply, err := a.dumpFrozen(ctx, request)
 	if request.Record != "" && (errors.Is(err, target.ErrRunning) || errors.Is(err, errMomentOver)) { // a step that has just ended still ran it
 		a.Pauses.Settle()
-		reply, err = a.dump(ctx, request)
+		reply, err = a.dumpFrozen(ctx, request)
 	}
-	if err != nil || reply.NoRoom || request.Step == "" {
+	if err != nil || request.Step == "" {
 		return reply, err
 	}
 	reply.Surveyed, _ = a.Survey(ctx, request.Start) // a plain build has no callers
@@ -145,17 +138,12 @@ func (a *Copies) Dump(ctx context.Context, request hostapi.DumpRequest) (hostapi
 	return reply, nil
 }
 
-func (a *Copies) dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
-	a.isAsked.Store(true)
-	a.leases.serve(request.Taker)
-	if request.IsGlanced {
-		return a.dumpGlanced(ctx, request)
-	}
-	var hit *target.Thread
+func (a *Copies) dumpFrozen(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
+	r := reading{request: request}
 	moment, err := members.Read(a.Members, request.Incarnation, func(m *members.Member) (uint64, error) {
 		moment, err := a.Pauses.AwaitFrozen(ctx, m)
 		if err == nil {
-			hit, err = a.threadOf(m, request.Start)
+			r.hit, err = a.threadOf(m, request.Start)
 		}
 		return moment, err
 	})
@@ -166,70 +154,147 @@ func (a *Copies) dump(ctx context.Context, request hostapi.DumpRequest) (hostapi
 	var last *dump.Copy
 	if b := a.baseOf(key); b != nil && request.Follows {
 		if last = b.Copy; b.moment == moment {
-			return hostapi.Dumped{Unchanged: true, Hit: hit}, nil
+			return hostapi.Dumped{Unchanged: true, Hit: r.hit}, nil
 		}
 	}
-	var ahead hostapi.View
-	var looking sync.WaitGroup
-	if request.ReadSoon {
-		looking.Go(func() { ahead, _ = a.Look(ctx, hostapi.LookRequest{Start: request.Start, Follow: aheadSize}) }) // it only saves round trips
-	}
 	var parts []image.Part
+	var looking sync.WaitGroup
 	looking.Go(func() {
-		copied, err := during(a.Members, at, func(m *members.Member) ([]image.Part, error) { return stackParts(m, nil, hit, request), nil })
+		copied, err := during(a.Members, at, func(m *members.Member) ([]image.Part, error) { return stackParts(m, nil, r.hit, request), nil })
 		if err == nil { // or else the whole copy fails too
 			parts = copied
 		}
 	})
-	c, err := a.leases.lendBest(request, at, func() (*dump.Copy, error) {
+	c, err := a.leases.lendBest(request, at, func() (*heldCopy, error) {
 		if c := a.takeEarly(earlyKey{at, last}); c != nil {
 			return c, nil
 		}
-		return during(a.Members, at, func(m *members.Member) (*dump.Copy, error) { return a.copyMember(m, request, last) })
+		return during(a.Members, at, func(m *members.Member) (*heldCopy, error) { return a.copyFrozen(m, request, last) })
 	})
-	looking.Wait()
-	a.leases.setAhead(request.Name, ahead.Memory)
-	if err == nil && request.Record != "" {
-		a.setBase(key, &base{Copy: c, moment: moment})
-	}
-	reply, err := a.dumped(request, c, hit, err)
-	reply.Stack = parts
-	return reply, err
-}
-
-func (a *Copies) dumped(request hostapi.DumpRequest, c *dump.Copy, hit *target.Thread, err error) (hostapi.Dumped, error) {
-	switch {
-	case errors.Is(err, dump.ErrNoRoom) && !request.TakeAnyRoom:
-		return hostapi.Dumped{NoRoom: true}, nil
-	case err != nil:
+	if looking.Wait(); err != nil {
 		return hostapi.Dumped{}, err
 	}
-	return hostapi.Dumped{Build: target.BuildID(c.Build), Lacks: c.Lacks, NeedsPause: c.NeedsPause, Hit: hit, Crowded: a.buffer.Crowded()}, nil
+	if request.Record != "" {
+		a.setBase(key, &base{Copy: c.Copy, moment: moment})
+	}
+	return a.dumped(c, r, parts), nil
 }
 
-func (a *Copies) copyMember(m *members.Member, request hostapi.DumpRequest, last *dump.Copy) (*dump.Copy, error) {
-	var rest target.Standstill
-	var reads errgroup.Group
-	reads.Go(func() (err error) {
-		rest.Identity, rest.Parked, rest.Detours = m.Local.IdentityNow(), m.Local.Parked(), m.Local.Detours()
-		rest.Frozen, err = m.Local.Frozen()
-		return err
-	})
-	source, options := sourceOf(m), optionsOf(request)
-	source.Roots, options.Base = func() []image.Range { return a.rootsOf(m, request, true) }, last
-	c, err := a.buffer.Copy(source, options)
-	err = errors.Join(err, reads.Wait())
-	if c != nil {
-		rest.Describe(&c.Image)
+// dumped ends a Dump whose copy has been lent.
+func (a *Copies) dumped(c *heldCopy, r reading, stack []image.Part) hostapi.Dumped {
+	a.leases.update(r.request.Name, func(l *lease) { l.reading = r })
+	lookAhead := func() {
+		ahead := c.member.StacksAheadIn(c, hostapi.LookRequest{Start: r.request.Start, Follow: aheadSize}, hostapi.View{Hit: r.hit, Parked: c.still.Parked})
+		if c.Check() == nil {
+			a.leases.update(r.request.Name, func(l *lease) { l.ahead = ahead })
+		}
 	}
-	a.chargeCopy(c)
-	return c, err
+	if r.request.IsGlanced {
+		lookAhead()
+	} else if r.request.ReadSoon { // the fleet need not wait, since it only saves round trips
+		go lookAhead()
+	}
+	return hostapi.Dumped{Build: target.BuildID(c.Build), Lacks: c.Lacks, NeedsPause: c.NeedsPause, Hit: r.hit, Stack: stack, Crowded: a.Spools.Crowded() || a.forks.count() > mostForks/4}
+}
+
+// copyFrozen may return a copy with its error, which must then be closed.
+func (a *Copies) copyFrozen(m *members.Member, request hostapi.DumpRequest, last *dump.Copy) (*heldCopy, error) {
+	c := &heldCopy{member: m, still: target.Standstill{Identity: m.Local.IdentityNow(), Parked: m.Local.Parked(), Detours: m.Local.Detours()}}
+	var err error
+	if c.still.Frozen, err = m.Local.Frozen(); err != nil {
+		return nil, err
+	}
+	source := sourceOf(m)
+	// The forks of a container's first process end with it, which a single copy need not risk.
+	if proc.Written(m.PID) > largestSpooled && (request.Record != "" || !a.fitness.of(m, fitnessLife).isInit) {
+		c.Copy, c.release = a.forkFrozen(m, source)
+	}
+	if c.Copy == nil {
+		source.Roots = func() []image.Range { return a.rootsOf(m, request, true) }
+		if c.Copy, err = a.Spools.Copy(source, last); err != nil {
+			return nil, err
+		}
+	}
+	c.still.Describe(&c.Image)
+	return c, nil
+}
+
+// forkFrozen returns nil unless a fork has all that a copy in the pause would.
+func (a *Copies) forkFrozen(m *members.Member, source dump.Source) (_ *dump.Copy, release func()) {
+	g := a.glances.take(m, false, func(g *glimpse) {
+		g.source, g.free = source, func() {}
+		g.err = a.look(g, freeze.GlanceRequest{})
+	})
+	release = func() { a.glances.release(g) }
+	if cmp.Or(g.err, g.whyUnforked) == nil {
+		if c, err := g.CopyFrozen(); err == nil {
+			return c, release
+		}
+	}
+	release()
+	return nil, nil
+}
+
+var (
+	errGlanceGone = rpc.Errorf(rpc.Conflict, "its agent restarted, or gave up waiting")
+	errForkGone   = rpc.Errorf(rpc.Conflict, "%v", dump.ErrForkGone)
+)
+
+// dumpGlanced is Dump for a process that has been glanced at. It may have ended since.
+func (a *Copies) dumpGlanced(request hostapi.DumpRequest) (hostapi.Dumped, error) {
+	g := a.glances.use(request.Name)
+	if g == nil {
+		return hostapi.Dumped{}, errGlanceGone
+	}
+	defer a.glances.release(g.glimpse)
+	defer a.glances.drop(request.Name)
+	if g.hit != nil {
+		request.G = g.hit.Registers.G()
+	}
+	var parts []image.Part
+	var copying sync.WaitGroup
+	copying.Go(func() { parts = g.stackParts(request) })
+	c, err := a.leases.lendBest(request, g.moment, func() (*heldCopy, error) { return a.hold(g.glimpse) })
+	defer copying.Wait()
+	if err != nil {
+		return hostapi.Dumped{}, asFault(err)
+	}
+	reply := a.dumped(c, reading{request: request, hit: g.hit}, nil)
+	copying.Wait()
+	reply.Stack = parts
+	return reply, nil
+}
+
+// hold makes a copy that reads a glimpse.
+func (a *Copies) hold(g *glimpse) (_ *heldCopy, err error) {
+	c := &heldCopy{member: g.member, still: g.rest}
+	if g.source.Roots != nil {
+		c.fallback, err = g.CopyPages(cmp.Or(g.whyUnforked, dump.ErrForkGone))
+		c.Copy = c.fallback
+	}
+	if g.whyUnforked == nil {
+		if forked, failure := g.CopyFork(); failure == nil || c.fallback == nil {
+			c.Copy, err = forked, failure
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if c.Copy == c.fallback {
+		c.fallback, c.NeedsPause = nil, !errors.Is(g.whyUnforked, errPastPace)
+	} else if c.fallback != nil {
+		g.rest.Describe(&c.fallback.Image)
+	}
+	g.rest.Describe(&c.Image)
+	a.glances.retain(g)
+	c.release = func() { a.glances.release(g) }
+	return c, nil
 }
 
 func sourceOf(m *members.Member) dump.Source {
 	source := dump.Source{PID: m.PID, Memory: m.Local}
 	if p, err := m.Copier(); err == nil {
-		source.Goroutines, source.Runtime = p.Goroutines, p.Tables()
+		source.Runtime = p.Tables()
 	}
 	if m.Traps != nil {
 		m.Traps.EachKeptArea(func(addr, size uint64) {
@@ -237,17 +302,6 @@ func sourceOf(m *members.Member) dump.Source {
 		})
 	}
 	return source
-}
-
-func optionsOf(request hostapi.DumpRequest) dump.Options {
-	return dump.Options{Request: request.Request, Wait: request.Wait, TakeAnyRoom: request.TakeAnyRoom, ForSteps: request.Record != ""}
-}
-
-// chargeCopy counts the making of a copy, unless that is nil, toward the host's pace.
-func (a *Copies) chargeCopy(c *dump.Copy) {
-	if c != nil {
-		a.charge(time.Duration(c.Size()) * copyingCost)
-	}
 }
 
 func (a *Copies) baseOf(key baseKey) *base {

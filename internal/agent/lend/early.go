@@ -1,7 +1,6 @@
 package lend
 
 import (
-	"crypto/rand"
 	"sync"
 	"time"
 
@@ -27,11 +26,11 @@ func (a *Copies) CopyEarly(m *members.Member, at hostapi.Start, record string) {
 		return
 	}
 	key := earlyKey{hostapi.Moment{Incarnation: m.Incarnation, Number: moment}, last.Copy}
-	request := hostapi.DumpRequest{Start: at, Record: record, Request: rand.Text()}
-	get := sync.OnceValue(func() *dump.Copy {
-		c, err := during(a.Members, key.at, func(m *members.Member) (*dump.Copy, error) { return a.copyMember(m, request, key.base) })
+	request := hostapi.DumpRequest{Start: at, Record: record}
+	get := sync.OnceValue(func() *heldCopy {
+		c, err := during(a.Members, key.at, func(m *members.Member) (*heldCopy, error) { return a.copyFrozen(m, request, key.base) })
 		if c != nil && (err != nil || c.Lacks != "") { // the coordinator's own request may do better
-			c.Close()
+			c.close()
 			return nil
 		}
 		return c
@@ -40,16 +39,16 @@ func (a *Copies) CopyEarly(m *members.Member, at hostapi.Start, record string) {
 	go get()
 	time.AfterFunc(earlyLife, func() {
 		if c := a.takeEarly(key); c != nil {
-			c.Close()
+			c.close()
 		}
 	})
 }
 
 // takeEarly returns nil if there is no such copy.
-func (a *Copies) takeEarly(key earlyKey) *dump.Copy {
+func (a *Copies) takeEarly(key earlyKey) *heldCopy {
 	get, found := a.early.LoadAndDelete(key)
 	if !found {
 		return nil
 	}
-	return get.(func() *dump.Copy)()
+	return get.(func() *heldCopy)()
 }

@@ -89,7 +89,7 @@ func (a *Copies) beginFork(m *members.Member, plan forkPlan) error {
 			return err
 		}
 	}
-	if plan.time > seenFork && !a.dip(plan.time, seenFork) {
+	if plan.time > seenFork && !a.Dip(plan.time, seenFork) {
 		return fmt.Errorf("%.0wits host's clock could not hide a fork of %d ms just then", errPastPace, plan.time.Milliseconds())
 	}
 	a.heaps.update(m, func(h *heapState) { h.forked = time.Now() })

@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
@@ -50,9 +48,8 @@ type glimpse struct {
 // A namedGlimpse waits for the coordinator to have it copied.
 type namedGlimpse struct {
 	*glimpse
-	hit     *target.Thread
-	expiry  *time.Timer
-	preview atomic.Pointer[preview]
+	hit    *target.Thread
+	expiry *time.Timer
 }
 
 // glances keeps the glimpses of running members. Its zero value is ready.
@@ -140,26 +137,17 @@ func (t *glances) drop(name string) {
 	}
 }
 
-// ForAnyLeader begins the name of a fork that was made while no leader answered, and that the next one will be told of.
-const ForAnyLeader = "any-"
-
-func (t *glances) dropAll() {
+func (t *glances) names() []string {
 	t.mu.Lock()
-	names := slices.Collect(maps.Keys(t.byName))
-	t.mu.Unlock()
-	for _, name := range names {
-		if !strings.HasPrefix(name, ForAnyLeader) {
-			t.drop(name)
-		}
-	}
+	defer t.mu.Unlock()
+	return slices.Collect(maps.Keys(t.byName))
 }
 
-// FollowLeader ends the forks that were made for an earlier leader, since the new one knows of none.
-func (a *Copies) FollowLeader(ledSince int64) {
-	if a.ledSince.Swap(ledSince) != ledSince {
-		a.isAsked.Store(false)
-		a.glances.dropAll()
-	}
+// retain adds a use of a glimpse that has one. Release must follow.
+func (t *glances) retain(g *glimpse) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	g.users++
 }
 
 // Glance answers the call of that name.
@@ -298,6 +286,10 @@ func (a *Copies) look(g *glimpse, request freeze.GlanceRequest) error {
 		_, isFrozen := local.Moment()
 		if plan, g.whyUnforked = a.planFork(g.member, isFrozen); g.whyUnforked != nil {
 			return nil
+		}
+		if !isFrozen {
+			const pageTime, mostTime = 2 * time.Microsecond, 1500 * time.Microsecond
+			plan.time += min(time.Duration(len(request.Pages))*pageTime, mostTime) // those are read first
 		}
 		if g.whyUnforked = a.beginFork(g.member, plan); g.whyUnforked != nil {
 			plan.free()

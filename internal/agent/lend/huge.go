@@ -125,9 +125,7 @@ func (a *Copies) KeepReady() error {
 			a.heaps.want()
 			a.renewFitness()
 		}
-		if a.hasBreakpoint(pausesToCopy) {
-			a.warm(warmPeriod)
-		}
+		a.histories.trim()
 		if a.heaps.areWanted() && freeze.MayCollapse() {
 			a.collapseAll()
 		}

@@ -6,52 +6,67 @@ import (
 	"sync"
 	"time"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/snapshot/dump"
 	"lull.example/lull/internal/target"
 )
 
+// A heldCopy is a member at one moment, until it has been written.
+type heldCopy struct {
+	*dump.Copy
+	member  *members.Member
+	still   target.Standstill
+	release func() // what the copy reads from, if that is a glimpse
+	// fallback, if it is not nil, has the request's pages in case the fork ends.
+	fallback *dump.Copy
+
+	writing sync.Mutex
+	written snapshot.Stored
+}
+
+func (c *heldCopy) close() {
+	if c.Close(); c.release != nil {
+		c.release()
+	}
+}
+
 // leases keeps copies under the names that the coordinator gave them. Its zero value is ready.
 type leases struct {
-	mu     sync.Mutex // taken before the buffer's
-	taker  string
+	mu     sync.Mutex
 	byName map[string]*lease
 	shared map[hostapi.Moment]*sharedCopy
 }
 
-// A sharedCopy serves all the hits of one pause that have the process in their requests.
+// A sharedCopy serves all the hits of one moment that have the process in their requests.
 type sharedCopy struct {
-	get    func() (*dump.Copy, error)
+	get    func() (*heldCopy, error)
 	at     hostapi.Moment
 	leases int
 }
 
 type lease struct {
-	*sharedCopy
+	shared *sharedCopy // nil once it has been freed
 	expiry *time.Timer
-	ahead  target.Excerpt // what its request's stack is likely to need
+	unpin  []func()
+	reading
+}
+
+// A reading is a request in a copy.
+type reading struct {
+	request hostapi.DumpRequest
+	hit     *target.Thread
+	ahead   target.Excerpt // what its stack is likely to need
 }
 
 var errCopyGone = rpc.Errorf(rpc.NotFound, "its host no longer has the copy")
 
-// serve drops the copies of any earlier coordinator, which nobody will fetch.
-func (t *leases) serve(taker string) {
-	t.mu.Lock()
-	var abandoned []string
-	if t.taker != taker {
-		t.taker, abandoned = taker, slices.Collect(maps.Keys(t.byName))
-	}
-	t.mu.Unlock()
-	for _, name := range abandoned {
-		t.drop(name)
-	}
-}
-
 // lendBest puts a copy under a request's name: one of the same moment if that is whole, or else its own.
-func (t *leases) lendBest(request hostapi.DumpRequest, at hostapi.Moment, create func() (*dump.Copy, error)) (*dump.Copy, error) {
+func (t *leases) lendBest(request hostapi.DumpRequest, at hostapi.Moment, create func() (*heldCopy, error)) (*heldCopy, error) {
 	c, isOwn, err := t.lend(request.Name, at, request.Record == "", create)
-	if !isOwn && (err != nil || c.Lacks != "") { // it was made for another request, which chose its part and its wait
+	if !isOwn && (err != nil || c.Lacks != "") { // it was made for another request, which chose its part
 		c, _, err = t.lend(request.Name, at, err != nil, create)
 	}
 	if err != nil {
@@ -61,7 +76,7 @@ func (t *leases) lendBest(request hostapi.DumpRequest, at hostapi.Moment, create
 }
 
 // lend puts a copy under a name, and reports whether it was made for this call.
-func (t *leases) lend(name string, at hostapi.Moment, share bool, create func() (*dump.Copy, error)) (c *dump.Copy, isOwn bool, err error) {
+func (t *leases) lend(name string, at hostapi.Moment, share bool, create func() (*heldCopy, error)) (c *heldCopy, isOwn bool, err error) {
 	t.drop(name)
 	t.mu.Lock()
 	if t.byName == nil {
@@ -74,7 +89,7 @@ func (t *leases) lend(name string, at hostapi.Moment, share bool, create func() 
 		}
 	}
 	s.leases++
-	t.byName[name] = &lease{sharedCopy: s, expiry: time.AfterFunc(hostapi.DumpLife, func() { t.drop(name) })}
+	t.byName[name] = &lease{shared: s, expiry: time.AfterFunc(hostapi.DumpLife, func() { t.drop(name) })}
 	t.mu.Unlock()
 	if c, err = s.get(); err != nil {
 		t.mu.Lock()
@@ -91,46 +106,70 @@ func (t *leases) unshare(s *sharedCopy) {
 	}
 }
 
-func (t *leases) setAhead(name string, ahead target.Excerpt) {
+// update changes the lease with a name, which then stays for another DumpLife. It reports whether there is one.
+func (t *leases) update(name string, change func(*lease)) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if l := t.byName[name]; l != nil {
-		l.ahead = ahead
-	}
-}
-
-// renew returns the copy with a name, which then stays for another DumpLife.
-func (t *leases) renew(name string) (_ *dump.Copy, ahead target.Excerpt, _ error) {
-	t.mu.Lock()
 	l := t.byName[name]
-	if l == nil {
-		t.mu.Unlock()
-		return nil, ahead, errCopyGone
-	}
-	l.expiry.Reset(hostapi.DumpLife)
-	ahead = l.ahead
-	t.mu.Unlock()
-	c, err := l.get()
-	return c, ahead, err
-}
-
-func (t *leases) drop(name string) {
-	t.mu.Lock()
-	l := t.byName[name]
-	delete(t.byName, name)
-	isLast := false
 	if l != nil {
-		l.expiry.Stop()
-		l.leases--
-		if isLast = l.leases == 0; isLast {
-			t.unshare(l.sharedCopy)
-		}
+		l.expiry.Reset(hostapi.DumpLife)
+		change(l)
 	}
-	t.mu.Unlock()
-	if !isLast {
+	return l != nil
+}
+
+// get returns the copy with a name.
+func (t *leases) get(name string) (_ *heldCopy, r reading, _ error) {
+	var s *sharedCopy
+	if t.update(name, func(l *lease) { s, r = l.shared, l.reading }); s == nil {
+		return nil, r, errCopyGone
+	}
+	c, err := s.get()
+	return c, r, err
+}
+
+// pin calls release when a name is dropped.
+func (t *leases) pin(name string, release func()) {
+	if !t.update(name, func(l *lease) { l.unpin = append(l.unpin, release) }) {
+		release()
+	}
+}
+
+// free gives back a name's share of its copy.
+func (t *leases) free(name string) { t.end(name, false) }
+
+// drop also forgets the name.
+func (t *leases) drop(name string) { t.end(name, true) }
+
+func (t *leases) end(name string, forget bool) {
+	var last *sharedCopy
+	var unpin []func()
+	t.update(name, func(l *lease) {
+		if s := l.shared; s != nil {
+			if s.leases--; s.leases == 0 {
+				t.unshare(s)
+				last = s
+			}
+		}
+		if l.shared, l.reading = nil, (reading{}); forget {
+			l.expiry.Stop()
+			delete(t.byName, name)
+			unpin = l.unpin
+		}
+	})
+	for _, release := range unpin {
+		release()
+	}
+	if last == nil {
 		return
 	}
-	if c, _ := l.get(); c != nil { // even if its moment was over
-		c.Close()
+	if c, _ := last.get(); c != nil { // even if its moment was over
+		c.close()
 	}
+}
+
+func (t *leases) names() []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Collect(maps.Keys(t.byName))
 }

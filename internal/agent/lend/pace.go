@@ -9,9 +9,6 @@ import (
 	"lull.example/lull/internal/hostapi"
 )
 
-// These bound the agent's CPU time for each byte. Copying includes the search for garbage, and sending includes the sums and the shrinking.
-const copyingCost, sendingCost = 1 * time.Nanosecond, 2 * time.Nanosecond
-
 // The kernel's priorities cannot make snapshots yield to services: an agent has its own session or cgroup,
 // and so as good a claim to the cores as all its services together. So it takes only from what is idle.
 
@@ -35,6 +32,9 @@ func (a *Copies) GlanceCost() hostapi.GlanceCost {
 // IsSwamped reports whether the host will make no more forks until some have been copied.
 func (a *Copies) IsSwamped() bool { return a.forks.count() >= mostForks }
 
+// longestWait bounds one rest, since after a few seconds the host would count as stalled.
+const longestWait = time.Second
+
 // A pace keeps storing within its share, which may change at any time. Its zero value is ready.
 type pace struct {
 	mu   sync.Mutex
@@ -44,7 +44,7 @@ type pace struct {
 
 // book adds some work to the debt if that has been paid off, or if the work is done already. Otherwise it returns how long to wait.
 func (p *pace) book(work time.Duration, share float64, isDone bool) (wait time.Duration) {
-	const burst, longestRest = 5 * time.Millisecond, time.Second // after a few seconds the host would count as stalled
+	const burst = 5 * time.Millisecond
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -52,7 +52,7 @@ func (p *pace) book(work time.Duration, share float64, isDone bool) (wait time.D
 	if p.debt > burst && !isDone {
 		return time.Duration(float64(p.debt) / share)
 	}
-	p.debt = min(p.debt+work, time.Duration(share*float64(longestRest)))
+	p.debt = min(p.debt+work, time.Duration(share*float64(longestWait)))
 	return 0
 }
 
@@ -77,5 +77,21 @@ func (a *Copies) awaitPace(ctx context.Context, work time.Duration) {
 			return
 		}
 		notify.Sleep(ctx, min(wait, longestSleep))
+	}
+}
+
+// pacer returns what one goroutine calls often while it works. That books the time since its last rest, and rests as the host's share demands.
+func (a *Copies) pacer(ctx context.Context) func() error {
+	const slice = 2 * time.Millisecond
+	began := time.Now()
+	return func() error {
+		worked := time.Since(began)
+		if worked < slice {
+			return nil
+		}
+		a.awaitPace(ctx, min(worked, 10*slice)) // the rest was a wait for the disk or a core
+		began = time.Now()
+		a.wroteAt.Store(began.UnixNano())
+		return ctx.Err()
 	}
 }

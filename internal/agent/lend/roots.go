@@ -144,20 +144,21 @@ func (a *Copies) rootsOf(m *members.Member, request hostapi.DumpRequest, isFroze
 			stacks, chain, objects = typed.Stacks, typed.Chain, append(objects, typed.Memory.Ranges...)
 		}
 	}
+	if hit, _ := a.threadOf(m, request.Start); hit != nil {
+		ctx, cancel := context.WithTimeout(a.ctx, stepLimit/4) // its request may be waiting
+		defer cancel()
+		objects = append(a.stepRanges(ctx, m, m.Local, hit.Registers), objects...)
+	}
 	if !isFrozen { // the search for its other goroutines looks at them all, which the request cannot wait for
 		chain = token.Chain{}
 	}
-	return rankRoots(m, m.Local, request, chain, stacks, objects)
-}
-
-func rankRoots(m *members.Member, memory io.ReaderAt, request hostapi.DumpRequest, chain token.Chain, stacks []uint64, objects []image.Range) []image.Range {
 	goroutines := slices.Concat(stacks, request.Goroutines)
 	if request.G != 0 {
 		goroutines = slices.Insert(goroutines, 0, request.G)
 	}
 	var others []uint64
 	var records []image.Range
-	calls, err := m.Local.CallRecords(memory)
+	calls, err := m.Local.CallRecords(m.Local)
 	if err == nil {
 		for _, activity := range relatedTo(calls, chain) {
 			others = append(others, activity.Goroutine.Addr)

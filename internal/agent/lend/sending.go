@@ -2,32 +2,28 @@ package lend
 
 import (
 	"context"
-	"errors"
+	"strings"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
-	"lull.example/lull/internal/snapshot/dump"
 	"lull.example/lull/internal/target"
 )
 
+// Readers read a copy on its host until it has been written.
+
 func (a *Copies) GetDump(_ context.Context, name string) (image.Image, error) {
-	if p := a.glances.previewOf(name); p != nil {
-		return p.Image, nil
-	}
-	c, _, err := a.leases.renew(name)
+	c, _, err := a.leases.get(name)
 	if err != nil {
 		return image.Image{}, err
 	}
-	return c.Finish(), nil
+	return c.Image, nil
 }
 
 func (a *Copies) LookAhead(_ context.Context, name string) (hostapi.View, error) {
-	if p := a.glances.previewOf(name); p != nil {
-		return hostapi.View{Memory: p.ahead}, nil
-	}
-	_, ahead, err := a.leases.renew(name)
-	return hostapi.View{Memory: ahead}, err
+	_, r, err := a.leases.get(name)
+	return hostapi.View{Memory: r.ahead}, err
 }
 
 // Read reads a copy if the request names one, and otherwise the frozen member.
@@ -35,30 +31,32 @@ func (a *Copies) Read(ctx context.Context, request hostapi.ReadRequest) (target.
 	if request.Copy == "" {
 		return a.Lender.Read(ctx, request)
 	}
-	if p := a.glances.previewOf(request.Copy); p != nil {
-		found, err := excerpt(p, request)
-		if p.CheckFork() == nil { // or else the fork has been copied meanwhile, or is lost
-			return found, err
-		}
-	}
-	c, _, err := a.leases.renew(request.Copy)
+	c, _, err := a.leases.get(request.Copy)
 	if err != nil {
 		return target.Excerpt{}, err
 	}
 	found, err := excerpt(c, request)
-	if errors.Is(err, dump.ErrClosed) {
-		err = errCopyGone
+	switch {
+	case c.Check() == nil:
+		return found, err
+	case c.fallback != nil:
+		return excerpt(c.fallback, request)
 	}
-	return found, err
+	return target.Excerpt{}, errCopyGone
 }
 
-func (a *Copies) RenewDump(_ context.Context, name string) (api.None, error) {
+func (a *Copies) RenewDump(_ context.Context, name string) (isWriting bool, _ error) {
 	if g := a.glances.use(name); g != nil {
 		a.glances.release(g.glimpse)
-		return api.None{}, nil
+	} else if !a.leases.update(name, func(*lease) {}) {
+		return false, errCopyGone
 	}
-	_, _, err := a.leases.renew(name)
-	return api.None{}, err
+	return time.Since(time.Unix(0, a.wroteAt.Load())) < 2*longestWait, nil
+}
+
+func (a *Copies) FreeDump(_ context.Context, name string) (api.None, error) {
+	a.leases.free(name)
+	return api.None{}, nil
 }
 
 func (a *Copies) DropDump(_ context.Context, name string) (api.None, error) {
@@ -67,12 +65,21 @@ func (a *Copies) DropDump(_ context.Context, name string) (api.None, error) {
 	return api.None{}, nil
 }
 
-// HasCopies reports whether a copy or a fork has yet to be fetched.
+// ForAnyLeader begins the name of a fork that was made while no leader answered, and that the next one will be told of.
+const ForAnyLeader = "any-"
+
+// FollowLeader ends the copies that were made for an earlier leader, since the new one knows of none.
+func (a *Copies) FollowLeader(ledSince int64) {
+	if a.ledSince.Swap(ledSince) != ledSince {
+		for _, name := range append(a.glances.names(), a.leases.names()...) {
+			if !strings.HasPrefix(name, ForAnyLeader) {
+				_, _ = a.DropDump(a.ctx, name) // it never fails
+			}
+		}
+	}
+}
+
+// HasCopies reports whether a copy or a fork has yet to be stored.
 func (a *Copies) HasCopies() bool {
-	a.glances.mu.Lock()
-	forks := len(a.glances.byName) // first, since a fork becomes a copy
-	a.glances.mu.Unlock()
-	a.leases.mu.Lock()
-	defer a.leases.mu.Unlock()
-	return forks > 0 || len(a.leases.byName) > 0 && a.isAsked.Load()
+	return len(a.glances.names()) > 0 || len(a.leases.names()) > 0 // in this order, since a fork becomes a copy
 }

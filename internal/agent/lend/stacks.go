@@ -21,18 +21,9 @@ func stackParts(m *members.Member, in *glimpse, hit *target.Thread, request host
 	if in != nil {
 		p = p.In(in.Glance, in.rest)
 	}
-	copyAt := func(link token.Link, options copier.Options) (*image.Image, error) {
-		switch {
-		case !link.IsZero():
-			return p.Link(link, options)
-		case hit != nil:
-			return p.Thread(*hit, options)
-		}
-		return p.Goroutine(request.G, options)
-	}
 	for _, link := range request.StackLinks {
 		var part image.Part
-		if copied, err := copyAt(link, copier.Options{Size: image.StopSize, Frozen: true}); err == nil {
+		if copied, err := copyStart(p, link, hit, request.G); err == nil {
 			part = copied.Part()
 		} else {
 			part.Gap = string(cmp.Or(members.GapOf(err), api.GapNotKept))
@@ -41,6 +32,18 @@ func stackParts(m *members.Member, in *glimpse, hit *target.Thread, request host
 		parts = append(parts, part)
 	}
 	return parts
+}
+
+// copyStart copies a request in a process that stands still. It begins at a link, or else at the hit, or else at a goroutine.
+func copyStart(p *copier.Process, link token.Link, hit *target.Thread, g uint64) (*image.Image, error) {
+	options := copier.Options{Size: image.StopSize, Frozen: true}
+	switch {
+	case !link.IsZero():
+		return p.Link(link, options)
+	case hit != nil:
+		return p.Thread(*hit, options)
+	}
+	return p.Goroutine(g, options)
 }
 
 // stackParts is that for a glimpse. What a fork gives as it ends may be wrong.

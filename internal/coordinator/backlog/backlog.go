@@ -1,5 +1,5 @@
 // Package backlog has the snapshots that are on their way from the hosts to the disk.
-// It decides whose copies a host makes room for and sends first, and says where a copy can be read meanwhile.
+// It decides whose copies a host writes first, and says where a copy can be read meanwhile.
 package backlog
 
 import (
@@ -67,13 +67,13 @@ func (t *Ticket) Close() {
 	t.backlog.countUnsent()
 }
 
-// countUnsent needs b.mu.
+// countUnsent leaves out one snapshot for each further host that has work, since hosts write side by side. It needs b.mu.
 func (b *Backlog) countUnsent() {
 	hits := map[string]bool{}
 	for t := range b.tickets {
 		hits[t.hit] = true
 	}
-	b.Admission.unsent.Store(int64(len(hits)))
+	b.Admission.unsent.Store(int64(len(hits) - max(0, len(b.hosts)-1)))
 }
 
 // Places returns the place in the queue, from 1, of each hit whose snapshot waits for a host.
@@ -90,18 +90,17 @@ func (b *Backlog) Places() map[string]int {
 	return places
 }
 
-// sentAtOnce is how many copies a host sends at a time. The second keeps a far host's link busy between two.
-const sentAtOnce = 2
+// writtenAtOnce is how many copies a host writes at a time. So one large process keeps no other waiting.
+const writtenAtOnce = 3
 
-// A Host has three lines: of forks that wait to be copied, of copies that need room in its buffer at once, and of those that are there and wait to be sent.
+// A Host has the line of its copies that wait to be written.
 type Host struct {
-	Copying, Room, Sending Line
+	Sending Line
 
 	backlog *Backlog
 	name    string
 	hurry   notify.Signal
 	users   int
-	movedAt time.Time // when a part of a copy last left
 }
 
 // Host returns the host with a name, which must be released.
@@ -110,7 +109,7 @@ func (b *Backlog) Host(name string) *Host {
 	defer b.mu.Unlock()
 	h := b.hosts[name]
 	if h == nil {
-		h = &Host{backlog: b, name: name, Copying: Line{backlog: b, turns: 1}, Room: Line{backlog: b, turns: 1}, Sending: Line{backlog: b, turns: sentAtOnce}}
+		h = &Host{backlog: b, name: name, Sending: Line{backlog: b, turns: writtenAtOnce}}
 		if b.hosts == nil {
 			b.hosts = map[string]*Host{}
 		}
@@ -139,8 +138,7 @@ func (h *Host) Hurried() <-chan struct{} { return h.hurry.Next() }
 func (h *Host) Moved() {
 	h.backlog.mu.Lock()
 	defer h.backlog.mu.Unlock()
-	h.movedAt = time.Now()
-	h.backlog.movedAt = h.movedAt
+	h.backlog.movedAt = time.Now()
 }
 
 // MovedAt returns when a part of a copy last left any host.
@@ -150,23 +148,12 @@ func (b *Backlog) MovedAt() time.Time {
 	return b.movedAt
 }
 
-// StillFor returns how long the host has been trying to send copies with no progress. With none to send, it counts from since.
-func (h *Host) StillFor(since time.Time) time.Duration {
-	h.backlog.mu.Lock()
-	defer h.backlog.mu.Unlock()
-	if h.Sending.isBusy() {
-		since = h.Sending.busySince
-	}
-	return min(time.Since(since), time.Since(h.movedAt))
-}
-
 // A Line lets a few at a time do something, in the order of their tickets.
 type Line struct {
-	backlog   *Backlog
-	turns     int
-	inside    int
-	busySince time.Time
-	waiting   []*waiter
+	backlog *Backlog
+	turns   int
+	inside  int
+	waiting []*waiter
 }
 
 type waiter struct {
@@ -174,22 +161,10 @@ type waiter struct {
 	admitted chan struct{}
 }
 
-func (l *Line) isBusy() bool { return l.inside > 0 }
-
-// IsBusy reports whether anyone has a turn.
-func (l *Line) IsBusy() bool {
-	l.backlog.mu.Lock()
-	defer l.backlog.mu.Unlock()
-	return l.isBusy()
-}
-
 // Enter waits for a turn, and returns the function that ends it.
 func (l *Line) Enter(ctx context.Context, t *Ticket) (leave func(), _ error) {
 	w := &waiter{t, make(chan struct{})}
 	l.change(func() {
-		if !l.isBusy() {
-			l.busySince = time.Now()
-		}
 		l.waiting = append(l.waiting, w)
 		t.waits++
 	})
@@ -223,15 +198,4 @@ func (l *Line) change(edit func()) {
 		next.waits--
 		close(next.admitted)
 	}
-}
-
-// NoteWait counts a ticket as waiting outside any line, until done is called.
-func (t *Ticket) NoteWait() (done func()) {
-	add := func(n int) {
-		t.backlog.mu.Lock()
-		defer t.backlog.mu.Unlock()
-		t.waits += n
-	}
-	add(1)
-	return func() { add(-1) }
 }

@@ -16,11 +16,13 @@ func TestAUserWhoAsksForManyDelaysOnlyHerself(t *testing.T) {
 		var b Backlog
 		host := b.Host("h1")
 		defer host.Release()
+		host.Sending.turns = 1
 		var served []string
 		for _, hit := range []string{"ann1", "ann2", "ann3", "ann4", "bob1", "eve1", "bob2"} {
 			ticket := b.Join(hit[:3], hit)
 			go func() {
-				leave := must.Get(host.Room.Enter(t.Context(), ticket))
+				host.Sending.turns = 1
+				leave := must.Get(host.Sending.Enter(t.Context(), ticket))
 				time.Sleep(time.Second)
 				served = append(served, hit)
 				ticket.Close()
@@ -43,34 +45,15 @@ func TestOneWhoGivesUpLeavesTheLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b Backlog
 		host := b.Host("h1")
-		leave := must.Get(host.Room.Enter(t.Context(), b.Join("ann", "first")))
+		leave := must.Get(host.Sending.Enter(t.Context(), b.Join("ann", "first")))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := host.Room.Enter(ctx, b.Join("bob", "second")); err == nil || len(b.Places()) > 0 {
+		if _, err := host.Sending.Enter(ctx, b.Join("bob", "second")); err == nil || len(b.Places()) > 0 {
 			t.Errorf("the second got %v, and the places are %v", err, b.Places())
 		}
 		leave()
-		if host.Release(); host.Room.IsBusy() || len(b.hosts) > 0 {
+		if host.Release(); host.Sending.inside > 0 || len(b.hosts) > 0 {
 			t.Error("the host still has work")
 		}
-	})
-}
-
-func TestAHostIsStillOnlyWhileNothingMoves(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var b Backlog
-		host := b.Host("h1")
-		expect := func(when string, since time.Time, want time.Duration) {
-			if got := host.StillFor(since); got != want {
-				t.Errorf("%s, it has been still for %v, want %v", when, got, want)
-			}
-		}
-		expect("with nothing to send", time.Now().Add(-time.Second), time.Second)
-		leave := must.Get(host.Sending.Enter(t.Context(), b.Join("ann", "first")))
-		defer leave()
-		time.Sleep(5 * time.Second)
-		expect("to one who comes in a stall", time.Now(), 5*time.Second)
-		host.Moved()
-		expect("after progress", time.Now().Add(-time.Hour), 0)
 	})
 }

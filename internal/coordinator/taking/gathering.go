@@ -25,7 +25,6 @@ import (
 // A gathering copies the processes of a request at one moment. In a pause it finds them too.
 type gathering struct {
 	*taking
-	name   string
 	hit    *floor.Hit
 	ticket *backlog.Ticket
 	walk   *walk
@@ -49,13 +48,12 @@ type copied struct {
 	name string
 	base *copied
 	// These are final once its gathering's work is over.
-	isMade     bool
-	needsPause bool
-	failure    error                // why it was not made
-	previewed  *hostapi.DumpRequest // nil unless its host has only a fork so far
+	isMade  bool
+	failure error // why it was not made
 
 	lacks      atomic.Pointer[string] // set once it is made
-	isWritten  atomic.Bool            // whole and own are set, so its host may drop it
+	needsPause atomic.Bool
+	isWritten  atomic.Bool // whole and own are set, so its host may drop it
 	whole, own snapshot.Part
 	// Lost is final once moved is closed.
 	moved chan struct{}
@@ -97,7 +95,7 @@ func (g *gathering) serving(ctx context.Context, host *hosts.Link, calls []token
 func (g *gathering) takeGlanced(ctx context.Context, s *sighting) {
 	for id, found := range s.glanced {
 		if found.err == nil {
-			found.request.IsGlanced, found.request.MayPreview = true, true
+			found.request.IsGlanced = true
 			g.take(ctx, found.Resident, found.request)
 			continue
 		}
@@ -130,13 +128,12 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 	}
 	request.HasBuild, request.ReadSoon = g.Readers.Has(process.Build), g.isReadEarly()
 	request.StackLinks = g.stackLinks(request.Start)
-	request.Request, request.Taker = g.name, g.takerName()
 	request.Name, request.Record, request.Follows = c.name, g.record, c.base != nil
 	g.walk.work.Go(func() {
 		host := g.Backlog.Host(process.Host)
 		defer host.Release()
 		hurried := host.Hurried()
-		reply, err := g.askWithRoom(ctx, host, process, request)
+		reply, err := g.ask(ctx, process, request)
 		if c.failure = err; err != nil {
 			g.lack(process, err)
 			close(c.moved)
@@ -145,7 +142,7 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		g.parts, request.StackLinks = append(g.parts, reply.Stack...), nil
+		g.parts = append(g.parts, reply.Stack...)
 		if reply.Hit != nil {
 			g.thread = *reply.Hit
 		}
@@ -155,18 +152,27 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 		if reply.Unchanged && c.base != nil {
 			g.members[id] = c.base
 		} else {
-			c.isMade, c.Build, c.needsPause = true, string(reply.Build), reply.NeedsPause
+			c.isMade, c.Build = true, string(reply.Build)
+			c.needsPause.Store(reply.NeedsPause)
 			c.lacks.Store(&reply.Lacks)
-			if reply.IsPreview {
-				c.previewed = &request
-			}
 			g.moves.Go(func() { g.move(c, hurried) })
 		}
-		if reply.Crowded && g.record != "" || host.Room.IsBusy() {
+		if reply.Crowded && g.record != "" {
 			host.Hurry()
 		}
 		g.last.Store(id, g.members[id])
 	})
+}
+
+// ask has a process copied as it is in this pause, or as it was glanced at.
+func (g *gathering) ask(ctx context.Context, process hosts.Resident, request hostapi.DumpRequest) (hostapi.Dumped, error) {
+	for {
+		reply, err := hosts.Ask(ctx, hostapi.Dump, process, request)
+		stepLetItRun := !request.IsGlanced && rpc.CodeOf(err) == rpc.Conflict && ctx.Err() == nil && g.Clock.Status().Paused
+		if !stepLetItRun {
+			return reply, err
+		}
+	}
 }
 
 // moment describes what was gathered. Until its copies have been moved, it names no images.
@@ -182,7 +188,7 @@ func (g *gathering) moment(isMoved bool) snapshot.Moment {
 			}
 		}
 		switch {
-		case err == nil && c.needsPause:
+		case err == nil && c.needsPause.Load():
 			member.Lacks = fmt.Sprintf("%s; %s copies more", *c.lacks.Load(), g.wayToPause())
 		case err == nil:
 			member.Lacks = *c.lacks.Load()

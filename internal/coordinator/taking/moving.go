@@ -26,7 +26,7 @@ func (g *gathering) move(c *copied, hurried <-chan struct{}) {
 	host := g.Backlog.Host(c.Host)
 	defer host.Release()
 	onHost, hasLeft := context.WithCancelCause(g.ctx)
-	go func() { hasLeft(g.renewDump(onHost, c)) }()
+	go func() { hasLeft(g.renewDump(onHost, host, c)) }()
 	select {
 	case <-g.resumed:
 	case <-hurried:
@@ -40,7 +40,9 @@ func (g *gathering) move(c *copied, hurried <-chan struct{}) {
 	if err == nil {
 		c.whole, c.own = written.Whole.Part(), written.Own.Part()
 		c.lacks.Store(&written.Lacks)
+		c.needsPause.Store(written.NeedsPause)
 		c.isWritten.Store(true)
+		go hosts.Ask(g.ctx, hostapi.FreeDump, c.Resident, c.name) //nolint:errcheck // or else it is dropped later
 		err = cmp.Or(g.awaitBuild(c), g.awaitSecondCopy(written)) // first, since a host that leaves waits only until its copies are dropped
 	}
 	hasLeft(nil)
@@ -51,12 +53,6 @@ func (g *gathering) move(c *copied, hurried <-chan struct{}) {
 
 // write takes as long as it must, while the host answers.
 func (g *gathering) write(onHost context.Context, host *backlog.Host, c *copied) (written hostapi.Written, _ error) {
-	if c.previewed != nil {
-		err := g.copyPreviewed(host, c)
-		if err != nil {
-			return written, err
-		}
-	}
 	leave, err := host.Sending.Enter(onHost, g.ticket)
 	if err != nil {
 		return written, context.Cause(onHost)
@@ -93,11 +89,14 @@ func (t *taking) awaitBuild(c *copied) error {
 }
 
 // renewDump keeps a copy on its host for as long as it waits. It returns sooner if the host does not answer.
-func (t *taking) renewDump(ctx context.Context, c *copied) error {
+func (t *taking) renewDump(ctx context.Context, host *backlog.Host, c *copied) error {
 	const period = time.Second
 	for notify.Sleep(ctx, period); ctx.Err() == nil; notify.Sleep(ctx, period) {
-		if _, err := hosts.Ask(ctx, hostapi.RenewDump, c.Resident, c.name); rpc.CodeOf(err) == rpc.Unavailable { // its writing meets any other error
+		isWriting, err := hosts.Ask(ctx, hostapi.RenewDump, c.Resident, c.name)
+		if rpc.CodeOf(err) == rpc.Unavailable { // its writing meets any other error
 			return err
+		} else if isWriting {
+			host.Moved()
 		}
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 )
 
 // KeepPause stores some processes as they are in a pause by hand, and lists its hit, which is in the first root.
-// It fails unless all are whole. One that is too large for its host's buffer is still stored in part, which is the most that can be had.
+// It fails unless all are whole. One for which its host has no room is still stored in part, which is the most that can be had.
 func (c *Service) KeepPause(ctx context.Context, by floor.Holder, stop uint64, hit api.Hit, roots []Root) (api.Hit, error) {
 	if !c.Reach.KnowsAllProcesses() {
 		return api.Hit{}, errors.New("a host does not answer, so its processes cannot be copied; see `lull status`")

@@ -88,7 +88,7 @@ func (t *taking) review(hit *api.Hit, moments []snapshot.Moment, ofSteps lack) {
 // shortfall judges a copy by the member that describes it.
 func (c *copied) shortfall(member snapshot.Member) hostapi.Shortfall {
 	switch {
-	case c.needsPause:
+	case c.needsPause.Load():
 		return hostapi.Unforked
 	case member.Gap == api.GapTooLate:
 		return hostapi.Late

@@ -4,7 +4,6 @@ package taking
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -251,14 +250,6 @@ type Service struct {
 	sightings sync.Map // of *sighting, by name, until their verdicts
 	stacks    sync.Map // of image.Stack, by hit; see stackOf
 	delays    delay.Ledger[hostapi.Work]
-	naming    sync.Once
-	name      string
-}
-
-// takerName tells hosts that this is not the coordinator for which they may still keep copies.
-func (c *Service) takerName() string {
-	c.naming.Do(func() { c.name = rand.Text() })
-	return c.name
 }
 
 // own returns a snapshot that the caller may save or discard.

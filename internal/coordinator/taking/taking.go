@@ -3,7 +3,6 @@ package taking
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -112,7 +111,7 @@ func (t *taking) addMoment(g *gathering, pause uint32) (lacks string, _ error) {
 
 func (t *taking) newGathering(at *floor.Hit) *gathering {
 	return &gathering{
-		taking: t, name: rand.Text(), hit: at, ticket: t.Backlog.Join(t.job.User, t.job.Hit.ID), members: map[uint64]*copied{},
+		taking: t, hit: at, ticket: t.Backlog.Join(t.job.User, t.job.Hit.ID), members: map[uint64]*copied{},
 		hitCopied: make(chan struct{}), walked: make(chan struct{}),
 	}
 }

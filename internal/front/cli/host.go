@@ -181,7 +181,7 @@ func agentCommand() *cobra.Command {
 	// --allow-user lets services run as their own users. It is off because any service can stop the whole fleet.
 	// Turn it on for the users that you trust with that. See journal/switches.md.
 	cmd.Flags().IntSliceVar(&options.users, "allow-user", nil, "let this `uid` use \"lull run\" too; the agent then needs root or CAP_SYS_PTRACE")
-	cmd.Flags().Var(&options.snapshotMemory, "snapshot-memory", "the most memory that this host lends to snapshots at a time; a process beyond that `size` is copied in part (default 256MB)")
+	cmd.Flags().Var(&options.snapshotMemory, "snapshot-memory", "the most memory for copies of paused processes; beyond that `size` they wait on the disk (default 256MB)")
 	cmd.Flags().Var(&options.disk, "disk", "the most disk that this host gives to snapshots and hits, with the second copies of other hosts' (`size`; default 20GB)")
 	cmd.Flags().StringVar(&options.podDir, "pod-dir", "", "serve a Kubernetes node's pods through this `folder`")
 	cmd.Flags().Lookup("pod-dir").Hidden = true

@@ -1,4 +1,3 @@
-// Package dump copies frozen processes into a host's buffer, where they wait to be fetched.
-// It takes all that a process has written if that fits, and otherwise the part that is nearest to the request.
-// Once the process runs again, it leaves out the pages on which nothing lives.
+// Package dump copies whole processes. A Copy is first held on its host, where it can be read: as a fork, or in a spool if the process was frozen.
+// It is then written to a segment, as the live words that have changed since its process's last one.
 package dump

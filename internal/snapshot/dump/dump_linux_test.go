@@ -10,44 +10,47 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/segment"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
 )
 
-// A file is a snapshot's, in memory.
-type file struct{ bytes []byte }
-
-func (f *file) add(block []byte) snapshot.Block {
-	f.bytes = append(f.bytes, block...)
-	return snapshot.Block{Offset: int64(len(f.bytes) - len(block)), Size: int64(len(block))}
+// A disk is a host's store, with the history of one process.
+type disk struct {
+	*segment.Store
+	History
 }
 
-func (f *file) store(c *Copy, base snapshot.Block) snapshot.Block {
+func newDisk(t testing.TB) *disk { return &disk{Store: segment.Open(t.TempDir(), 0)} }
+
+// write closes a copy.
+func (d *disk) write(c *Copy) snapshot.Stored {
 	defer c.Close()
-	for i := range c.Sums() {
-		chunks, _ := c.Chunks(i)
-		c.Memory.Chunks = append(c.Memory.Chunks, f.add(snapshot.Compress(chunks[0])).Chunk(image.S2ThenZstd))
-	}
-	c.Memory.Base = base.Chunk(image.Zstd)
-	return f.add(snapshot.Pack(&c.Image))
+	c.Arch = image.AMD64
+	stored, release, err := c.Write(d.Store, &d.History, func() error { return nil })
+	must.Get(0, err)
+	release()
+	return stored
 }
 
-func (f *file) open(at snapshot.Block) *target.Copy {
-	return must.Get(snapshot.File{ReaderAt: bytes.NewReader(f.bytes), Cache: new(snapshot.Cache)}.Open(at.Chunk(image.Zstd)))
+func (d *disk) open(stored snapshot.Stored) *target.Copy {
+	return must.Get(snapshot.File{Segments: d.Reading(stored.Segments...), Cache: new(snapshot.Cache)}.Open(stored.Image))
 }
 
-// stored closes a copy, and returns it as a file of its own has it.
-func stored(c *Copy) *target.Copy {
-	var f file
-	return f.open(f.store(c, snapshot.Block{}))
+// stored closes a copy, and returns it as a store of its own has it.
+func stored(t *testing.T, c *Copy) *target.Copy {
+	d := newDisk(t)
+	return d.open(d.write(c))
 }
+
+// noRoom returns spools that have neither memory nor a disk.
+func noRoom() *Spools { return NewSpools("/proc/self/none", 1) }
 
 // area maps some memory that only the test writes, and returns this process as a source.
 func area(t *testing.T, size int) (memory []byte, addr int64, self Source) {
@@ -66,97 +69,95 @@ func layoutOf(self Source, addr int64, size int) layout {
 }
 
 func TestEachStepReadsAsItWas(t *testing.T) {
+	for name, memoryForSpools := range map[string]int{"in memory": 0, "in memory at first": 1<<20 + 1<<18, "on the disk": 1} {
+		t.Run(name, func(t *testing.T) { checkSteps(t, NewSpools(t.TempDir(), memoryForSpools)) })
+	}
+}
+
+func checkSteps(t *testing.T, spools *Spools) {
 	memory, addr, self := area(t, 1<<20)
-	buffer, random := NewBuffer(4<<20), rand.New(rand.NewPCG(1, 1))
-	var f file
+	random, d := rand.New(rand.NewPCG(1, 1)), newDisk(t)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(memory)
 	var last *Copy
+	var copies []*Copy
 	var states [][]byte
-	blocks := []snapshot.Block{{}}
-	for step := range 5 {
+	for step := range 12 {
 		for range 40 {
 			memory[random.IntN(len(memory))] = byte(random.Uint32())
 		}
 		if step == 3 { // as the scavenger does
 			must.Get(0, unix.Madvise(memory[:len(memory)/2], unix.MADV_DONTNEED))
 		}
-		last = must.Get(buffer.copyOf(self, layoutOf(self, addr, len(memory)), Options{ForSteps: true, Base: last}))
-		if step > 0 && len(last.Memory.Same) == 0 || last.Lacks != "" {
-			t.Fatalf("step %d shares nothing with the last, or lacks %q", step, last.Lacks)
-		}
-		blocks, states = append(blocks, f.store(last, blocks[step])), append(states, slices.Clone(memory))
+		last = must.Get(spools.copyOf(self, layoutOf(self, addr, len(memory)), last))
+		copies, states = append(copies, last), append(states, slices.Clone(memory))
+	}
+	spooledBytes := int64(0)
+	for _, p := range last.memory.(*spooled).spools {
+		spooledBytes += p.size
+	}
+	if spooledBytes > 4<<20 || last.Lacks != "" {
+		t.Errorf("the steps' spools have %d bytes, and the last lacks %q", spooledBytes, last.Lacks)
 	}
 	for step, want := range states {
-		got := make([]byte, len(want)-2)
-		if _, err := f.open(blocks[step+1]).ReadAt(got, addr+1); err != nil || !bytes.Equal(got, want[1:len(want)-1]) {
+		written, got := d.write(copies[step]), make([]byte, len(want)-2)
+		if _, err := d.open(written).ReadAt(got, addr+1); err != nil || !bytes.Equal(got, want[1:len(want)-1]) {
 			t.Errorf("step %d differs (%v)", step, err)
 		}
+		if step > 0 && step < 8 && written.Bytes > 64<<10 {
+			t.Errorf("step %d takes %d bytes", step, written.Bytes)
+		}
+		if _, err := d.open(written).ReadAt(make([]byte, 1), 1<<12); !errors.Is(err, target.ErrUnmapped) {
+			t.Errorf("unmapped memory gives %v", err)
+		}
 	}
-	if _, err := f.open(blocks[1]).ReadAt(make([]byte, 1), 1<<12); !errors.Is(err, target.ErrUnmapped) {
-		t.Errorf("unmapped memory gives %v", err)
-	}
-	if len(buffer.free)*snapshot.ChunkSize != len(buffer.memory) {
-		t.Error("some of the buffer was not given back")
+	if spools.inMemory != 0 || !errors.Is(last.Check(), ErrClosed) {
+		t.Errorf("%d bytes were not given back, and a closed copy gives %v", spools.inMemory, last.Check())
 	}
 }
 
-func TestOnlyChunksThatWereWrittenGetNewSums(t *testing.T) {
-	memory, addr, self := area(t, 4<<20)
+func TestACopyIsWholeAgainOnceItsBaseHasGone(t *testing.T) {
+	memory, addr, self := area(t, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(memory)
-	buffer := NewBuffer(16 << 20)
-	sums := func() []snapshot.Sum {
-		return must.Get(buffer.copyOf(self, layoutOf(self, addr, len(memory)), Options{})).Sums()
+	d, spools := newDisk(t), NewSpools(t.TempDir(), 0)
+	write := func() snapshot.Stored {
+		memory[5]++
+		return d.write(must.Get(spools.copyOf(self, layoutOf(self, addr, len(memory)), nil)))
 	}
-	before := sums()
-	const atRoundAddress = snapshot.ChunkSize - 1
-	round := int((addr+atRoundAddress)&^atRoundAddress - addr)
-	must.Succeed(t, unix.Madvise(memory[round:][:snapshot.PageSize], unix.MADV_DONTNEED)) // which would shift all later pages
-	memory[round+1<<20]++
-	a, b := memory[round+2<<20:][:snapshot.PageSize], memory[round+2<<20+snapshot.PageSize:][:snapshot.PageSize]
-	swapped := slices.Clone(a)
-	copy(a, b)
-	copy(b, swapped)
-	fresh := slices.DeleteFunc(sums(), func(sum snapshot.Sum) bool { return slices.Contains(before, sum) })
-	if len(fresh) < 3 || len(fresh) > 4 { // the pages at odd addresses fill one or two
-		t.Errorf("%d of %d chunks have new sums", len(fresh), len(before))
+	first, second := write(), write()
+	must.Get(d.List(t.Context(), segment.ListRequest{Fence: "a"}))
+	must.Get(d.Drop(t.Context(), segment.DropRequest{Fence: "a", IDs: []segment.ID{first.Image.Segment}}))
+	third, got := write(), make([]byte, len(memory))
+	if _, err := d.open(third).ReadAt(got, addr); err != nil || !bytes.Equal(got, memory) || len(second.Segments) != 2 || len(third.Segments) != 1 {
+		t.Errorf("the copies need %d and %d segments, and the last gives %v", len(second.Segments), len(third.Segments), err)
 	}
 }
 
-func TestACopyWaitsForRoomAndIsPartialOnlyIfToldTo(t *testing.T) {
-	memory, addr, self := area(t, 5<<20)
-	for i := range memory {
-		memory[i] = 7
-	}
-	buffer, l := NewBuffer(8<<20), layoutOf(self, addr, len(memory))
-	first := must.Get(buffer.copyOf(self, l, Options{}))
-	if _, err := buffer.copyOf(self, l, Options{Wait: time.Millisecond}); !errors.Is(err, ErrNoRoom) {
-		t.Fatalf("with no room, a copy gives %v", err)
-	}
-	part := must.Get(buffer.copyOf(self, l, Options{TakeAnyRoom: true}))
-	if part.Close(); first.Lacks != "" || !strings.Contains(part.Lacks, "could not leave") {
-		t.Fatalf("the first lacks %q, and the second %q", first.Lacks, part.Lacks)
-	}
-	time.AfterFunc(10*time.Millisecond, first.Close)
-	if next := must.Get(buffer.copyOf(self, l, Options{Wait: time.Minute})); next.Lacks != "" {
-		t.Errorf("the next lacks %q", next.Lacks)
-	}
-	if _, err := first.ReadAt(make([]byte, 1), addr); !errors.Is(err, ErrClosed) {
-		t.Errorf("a copy whose room another has taken gives %v", err)
+func TestAPartHasJustItsRanges(t *testing.T) {
+	memory, addr, self := area(t, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(memory)
+	d, c := newDisk(t), must.Get(NewSpools(t.TempDir(), 0).copyOf(self, layoutOf(self, addr, len(memory)), nil))
+	defer c.Close()
+	c.Arch = image.AMD64
+	const start, size = 70_003, 9000
+	part := d.open(must.Get(c.WritePart(d.Stream(segment.Requests), []image.Range{{Addr: uint64(addr + start), Size: size}, {Addr: math.MaxUint64 - 4, Size: 100}})))
+	got := make([]byte, size+100)
+	if n, err := part.ReadAt(got, addr+start); n < size || n >= size+8 || !errors.Is(err, target.ErrNotCaptured) || !bytes.Equal(got[:n], memory[start:][:n]) {
+		t.Errorf("it gives %d bytes (%v)", n, err)
 	}
 }
 
-func TestAPartFollowsPointersAndNeverLies(t *testing.T) {
+func TestACopyWithNoRoomFollowsPointersAndNeverLies(t *testing.T) {
 	memory, addr, self := area(t, 16<<20)
 	for i := range memory {
 		memory[i] = 7
 	}
 	const far = 9<<20 + 64
 	*(*int64)(unsafe.Pointer(&memory[0])) = addr + far
-	c := must.Get(NewBuffer(8<<20).copyOf(self, layoutOf(self, addr, len(memory)), Options{}))
-	if c.Lacks == "" || c.Size() != 7<<20 { // all but an eighth of the buffer
-		t.Fatalf("the copy has %d bytes, and lacks %q", c.Size(), c.Lacks)
+	c := must.Get(noRoom().copyOf(self, layoutOf(self, addr, len(memory)), nil))
+	if !strings.Contains(c.Lacks, "no room") {
+		t.Fatalf("the copy lacks %q", c.Lacks)
 	}
-	var f file
-	p, got, lacking := f.open(f.store(c, snapshot.Block{})), make([]byte, 1), 0
+	p, got, lacking := stored(t, c), make([]byte, 1), 0
 	for offset := int64(64); offset < int64(len(memory)); offset += snapshot.PageSize {
 		if _, err := p.ReadAt(got, addr+offset); errors.Is(err, target.ErrNotCaptured) && offset != far {
 			lacking++
@@ -169,29 +170,6 @@ func TestAPartFollowsPointersAndNeverLies(t *testing.T) {
 	}
 }
 
-func TestAPartHasEveryGoroutineOrSpendsNothingOnThem(t *testing.T) {
-	memory, addr, self := area(t, 16<<20)
-	for i := 0; i < len(memory); i += 8 { // so that the globals would fill any room
-		binary.LittleEndian.PutUint64(memory[i:], uint64(addr))
-	}
-	l := layoutOf(self, addr, len(memory))
-	l.globals = []image.Range{{Addr: uint64(addr), Size: 7 << 20}}
-	for count, fits := range map[uint64]bool{200: true, 250: false} {
-		records := []image.Range{{Addr: math.MaxUint64 - 15, Size: 576}}
-		for i := range count { // each across two pages
-			records = append(records, image.Range{Addr: uint64(addr) + 8<<20 + 3*i*snapshot.PageSize - 100, Size: 576})
-		}
-		self.Goroutines = func(uint64) []image.Range { return slices.Clone(records) }
-		var f file
-		p := f.open(f.store(must.Get(NewBuffer(8<<20).copyOf(self, l, Options{})), snapshot.Block{}))
-		for _, r := range records[1:] {
-			if _, err := p.ReadAt(make([]byte, r.Size), int64(r.Addr)); (err == nil) != fits {
-				t.Fatalf("of %d goroutines, the one at %#x gives %v", count, r.Addr, err)
-			}
-		}
-	}
-}
-
 func TestLargeSharedMemoryDoesNotCostThePrivate(t *testing.T) {
 	private, addr, self := area(t, 4<<20)
 	shared := must.Get(unix.Mmap(-1, 0, 40<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANONYMOUS))
@@ -199,25 +177,17 @@ func TestLargeSharedMemoryDoesNotCostThePrivate(t *testing.T) {
 	sharedAddr := uint64(uintptr(unsafe.Pointer(&shared[0])))
 	copy(private, bytes.Repeat([]byte{7}, len(private)))
 	copy(shared, bytes.Repeat([]byte{8}, len(shared)))
-	const rooted = 30<<20 + 5
-	self.Roots = func() []image.Range { return []image.Range{{Addr: sharedAddr + rooted, Size: 8}} }
 	both := image.Merge([]image.Range{{Addr: uint64(addr), Size: uint64(len(private))}, {Addr: sharedAddr, Size: uint64(len(shared))}})
 	l := must.Get(readLayout(self, bestLister()))
 	l.wanted, l.external = within(l.wanted, both), within(l.external, both)
 
-	for room, isWhole := range map[int]bool{64 << 20: true, 16 << 20: false} {
-		c := must.Get(NewBuffer(room).copyOf(self, l, Options{}))
-		var f file
-		p, got := f.open(f.store(c, snapshot.Block{})), make([]byte, len(shared))
+	for _, room := range []int{64 << 20, 16 << 20} {
+		p, got := stored(t, must.Get(NewSpools(t.TempDir(), room).copyOf(self, l, nil))), make([]byte, len(shared))
 		if _, err := p.ReadAt(got[:len(private)], addr); err != nil || !bytes.Equal(got[:len(private)], private) {
 			t.Errorf("with %d bytes, the private memory differs (%v)", room, err)
 		}
-		if _, err := p.ReadAt(got[:1], int64(sharedAddr+rooted)); err != nil || got[0] != 8 {
-			t.Errorf("with %d bytes, the request's shared page has %d (%v)", room, got[0], err)
-		}
-		n, err := p.ReadAt(got, int64(sharedAddr))
-		if (err == nil) != isWhole || (c.Lacks == "") != isWhole || !bytes.Equal(got[:n], shared[:n]) {
-			t.Errorf("with %d bytes, the shared memory gives %v and lacks %q", room, err, c.Lacks)
+		if _, err := p.ReadAt(got, int64(sharedAddr)); err != nil || p.Lacks != "" || !bytes.Equal(got, shared) {
+			t.Errorf("with %d bytes, the shared memory gives %v and lacks %q", room, err, p.Lacks)
 		}
 	}
 }
@@ -258,18 +228,15 @@ func FuzzReach(f *testing.F) {
 			}
 		}
 		all := []image.Range{{Addr: base, Size: size}}
-		r := &room{memory: make([]byte, 2*snapshot.ChunkSize), chunks: []int{1, 0}}
 		source := Source{Memory: offsetReader{memory, base}, Roots: func() []image.Range { return []image.Range{{Addr: root, Size: rootSize}} }}
-		number := 0
-		for _, pages := range reach(source, layout{wanted: all, globals: all}, r) {
-			for addr := pages.Addr; addr < pages.End(); addr, number = addr+snapshot.PageSize, number+1 {
-				if !bytes.Equal(r.page(number), memory[addr-base:][:snapshot.PageSize]) {
-					t.Fatalf("the page at %#x differs", addr)
-				}
+		found := copyPart(source, layout{wanted: all, globals: all}).memory.(pageSet)
+		for addr, page := range found {
+			if !bytes.Equal(page, memory[addr-base:][:snapshot.PageSize]) {
+				t.Fatalf("the page at %#x differs", addr)
 			}
 		}
-		if number*snapshot.PageSize != r.size() {
-			t.Errorf("it copied %d pages, though the globals would fill its room", number)
+		if len(found)*snapshot.PageSize != size {
+			t.Errorf("it copied %d pages, though the globals have all", len(found))
 		}
 	})
 }

@@ -74,7 +74,7 @@ func checkLazyPages(t *testing.T, seed uint64) {
 	g := planOwnGlance(t)
 	child := int(forkSelf(must.Get(unix.BytePtrFromString(family.ForkName))))
 	g.Keep(nil, must.Get(proc.Identify(child)), Guard{}, 0)
-	if zeros := within(must.Get(g.listed()).zero, []image.Range{{Addr: lazy.Addr, Size: uint64(lazy.Size)}}); len(zeros) > 0 {
+	if zeros := within(must.Get(g.forkLayout()).zero, []image.Range{{Addr: lazy.Addr, Size: uint64(lazy.Size)}}); len(zeros) > 0 {
 		t.Errorf("%v are taken for zeros", zeros)
 	}
 	g.Close()

@@ -34,10 +34,9 @@ type Glance struct {
 	from     Source
 	parent   layout        // of its files and shared memory only
 	unforked []image.Range // what is never read from the fork
-	pages    map[uint64][]byte
+	pages    pageSet
 	fork     *fork
 	lazy     func() []image.Range // as readLazy gives them; a fork fills their missing pages with zeros
-	listed   func() (layout, error)
 	// Asked has the pages to read at that moment, most needed first.
 	Asked []uint64
 	// Nearest is how many of those are the request's own, which a copy must not lack.
@@ -105,12 +104,8 @@ func readAssigned(from Source) map[uint64][]byte {
 
 // nearRoots returns the pages that the roots lead to, nearest first. What it reads to find them is of no one moment, and is thrown away.
 func nearRoots(from Source, l layout) []image.Range {
-	scratch := &room{memory: make([]byte, glancedBytes/3)}
-	for chunk := range chunksOf(len(scratch.memory)) {
-		scratch.chunks = append(scratch.chunks, chunk)
-	}
-	s := newSearch(from, l.writable, scratch)
-	s.follow(from.Roots(), scratch.size()/snapshot.PageSize)
+	s := newSearch(from.Memory, l.writable)
+	s.follow(from.Roots(), glancedBytes/3/snapshot.PageSize)
 	return s.copied
 }
 
@@ -143,7 +138,6 @@ func (g *Glance) Keep(pages [][]byte, forked proc.ID, guard Guard, life time.Dur
 		go g.lazy() // it takes 10 ms for each GiB, which the request need not wait for
 		g.fork.awaitReady()
 	}
-	g.listed = sync.OnceValues(g.layout)
 }
 
 // Close ends the fork.
@@ -162,12 +156,12 @@ func (g *Glance) HasLostFork() bool {
 	return true
 }
 
-// ReadAt reads by the process's addresses.
+// ReadAt reads by the process's addresses. It does not use process_vm_readv, for which the kernel would duplicate each page of a fork.
 func (g *Glance) ReadAt(buf []byte, addr int64) (n int, _ error) {
 	for n < len(buf) {
 		at := uint64(addr) + uint64(n)
-		if page := g.pages[at&^(snapshot.PageSize-1)]; page != nil {
-			n += copy(buf[n:], page[at%snapshot.PageSize:])
+		if kept, _ := g.pages.ReadAt(buf[n:], int64(at)); kept > 0 {
+			n += kept
 			continue
 		}
 		private := without([]image.Range{{Addr: at, Size: uint64(len(buf) - n)}}, g.unforked)
@@ -186,62 +180,75 @@ func (g *Glance) ReadAt(buf []byte, addr int64) (n int, _ error) {
 	return n, nil
 }
 
-// CopyGlance is Copy for a glance, which stands for the source's PID and Memory. WhyUnforked says why it has no fork, if so.
-func (b *Buffer) CopyGlance(g *Glance, whyUnforked error, from Source, options Options) (*Copy, error) {
-	c, err := b.copyGlance(g, whyUnforked, from, options)
-	if err != nil && g.fork != nil && g.from.Roots != nil && !g.fork.isWhole() {
-		unforked := *g
-		unforked.fork, unforked.listed = nil, unforked.layout
-		return b.copyGlance(&unforked, ErrForkGone, from, options)
+// CopyFork returns a copy that reads the glance, which must stay open for as long.
+func (g *Glance) CopyFork() (*Copy, error) {
+	l, err := g.forkLayout()
+	if g.HasLostFork() {
+		return nil, ErrForkGone
+	} else if err != nil {
+		return nil, err
 	}
-	return c, err
+	c := newCopy(g.withPages(l), g.from, image.InFork)
+	c.memory, c.check = g, func() error {
+		if g.HasLostFork() {
+			return ErrForkGone
+		}
+		return nil
+	}
+	return c, nil
 }
 
-func (b *Buffer) copyGlance(g *Glance, whyUnforked error, from Source, options Options) (*Copy, error) {
-	from.Memory, from.Assigned, from.isBesideServices = g, nil, true
-	l, err := g.listed()
+// CopyPages returns a copy that has only the pages which were read beside the fork, or in its place. It says why.
+func (g *Glance) CopyPages(why error) (*Copy, error) {
+	if len(g.pages) == 0 {
+		return nil, errors.New("nothing of it could be read in time")
+	}
+	c := newCopy(g.withPages(layout{}), Source{}, image.InFork)
+	c.memory, c.Lacks, c.NeedsPause = g.pages, lacksAllBut(c.Memory.Ranges, why), true
+	return c, nil
+}
+
+// CopyFrozen is CopyFork for a process that is still frozen. It reads what the fork lacks, and fails if that is much. Nothing else may use the glance yet.
+func (g *Glance) CopyFrozen() (*Copy, error) {
+	const mostMissing = 32 << 20
+	c, err := g.CopyFork()
 	if err != nil {
 		return nil, err
 	}
-	if g.fork == nil {
-		l.needsPause = true
-		l.lacks = fmt.Sprintf("only the %.1f MiB that matter most to its request were copied, since %v", float64(image.SizeOf(l.wanted))/(1<<20), whyUnforked)
+	l, err := readLayout(g.from, bestLister())
+	if err != nil {
+		return nil, err
 	}
-	c, err := b.copyOf(from, l, options)
-	if g.fork != nil && !g.fork.isWhole() { // whatever it gave meanwhile may be wrong
-		if c != nil {
-			c.Close()
+	missing := without(l.wanted, c.Memory.Ranges)
+	if image.SizeOf(missing) > mostMissing {
+		return nil, errors.New("a fork lacks much of its memory")
+	}
+	var reading sync.Mutex
+	err = readPages(g.from, missing, l.away, func(addrs []uint64, data []byte) error {
+		reading.Lock()
+		defer reading.Unlock()
+		for i, addr := range addrs {
+			g.pages[addr] = slices.Clone(data[i*snapshot.PageSize:][:snapshot.PageSize])
 		}
-		return nil, ErrForkGone
-	}
-	return c, err
+		return nil
+	})
+	g.unforked = image.Merge(slices.Concat(g.unforked, missing)) // where a fork may have zeros
+	whole := newCopy(l, g.from, image.InPause)
+	whole.memory, whole.check = g, c.check
+	return whole, err
 }
 
-// layout joins what the fork has to what was listed and read of its parent.
-func (g *Glance) layout() (l layout, err error) {
-	if g.fork != nil {
-		l, err = g.forkLayout()
-		if err != nil {
-			return l, err
-		}
-	}
-	var read []image.Range
-	for _, addr := range slices.Sorted(maps.Keys(g.pages)) {
-		read = add(read, pageAt(addr))
-	}
+// withPages joins what was listed and read of the parent to the layout of its fork.
+func (g *Glance) withPages(l layout) layout {
+	read := g.pages.ranges()
 	l.wanted = image.Merge(append(l.wanted, read...))
-	if len(l.wanted) == 0 {
-		return l, errors.New("nothing of it could be read in time")
-	}
-	l.external = within(l.wanted, image.Merge(append(l.external, g.parent.external...)))
-	l.mapped, l.globals, l.data = image.Merge(append(l.mapped, g.parent.mapped...)), slices.Clip(g.parent.globals), g.parent.data
-	l.away = l.wanted // process_vm_readv would make the kernel duplicate each page of a fork
+	l.mapped, l.data = image.Merge(append(l.mapped, g.parent.mapped...)), g.parent.data
 	l.lacks = cmp.Or(l.lacks, g.parent.lacks)
 	if missed := without(within(g.parent.wanted, g.parent.written), read); len(missed) > 0 {
 		l.needsPause = true
 		l.lacks = fmt.Sprintf("%.1f MiB of its shared memory were not copied, since the fleet was running", float64(image.SizeOf(missed))/(1<<20))
 	}
-	return l, nil
+	return l
 }
 
 func (g *Glance) forkLayout() (layout, error) {

@@ -15,7 +15,6 @@ import (
 
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/proc"
-	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/family"
 	"lull.example/lull/internal/target"
 )
@@ -71,13 +70,11 @@ func TestAForkNeverGivesWhatItDoesNotHaveOfItsMoment(t *testing.T) {
 	must.Get(file.WriteAt([]byte{2}, 0))
 	checkDropped(t, g, addr("shared file's"), addr("private file's"))
 
-	source.Roots = func() []image.Range { return []image.Range{pageAt(addr("private")), pageAt(addr("read"))} }
-	c := must.Get(NewBuffer(2<<30).CopyGlance(g, nil, source, Options{}))
+	c := must.Get(g.CopyFork())
 	if !strings.Contains(c.Lacks, "shared memory") {
 		t.Errorf("the copy lacks %q", c.Lacks)
 	}
-	c.Finish()
-	kept := stored(c)
+	kept := stored(t, c)
 	for name := range mapped {
 		var got [1]byte
 		_, err := kept.ReadAt(got[:], int64(addr(name)))
@@ -85,16 +82,44 @@ func TestAForkNeverGivesWhatItDoesNotHaveOfItsMoment(t *testing.T) {
 			t.Errorf("the %s page has %d (%v)", name, got[0], err)
 		}
 	}
-	c.Close()
+	unwritten := must.Get(g.CopyFork())
 	g.Close()
 	must.Get(unix.Wait4(child, nil, unix.WALL, nil))
-	if _, err := NewBuffer(0).CopyGlance(g, nil, source, Options{}); err == nil {
+	if _, err := g.CopyFork(); err == nil {
 		t.Error("a fork that has ended was copied")
 	}
-	g.from.Roots = source.Roots // as for a container's first process
-	c = must.Get(NewBuffer(0).CopyGlance(g, nil, source, Options{}))
-	defer c.Close()
-	if c.Size() != page || c.Lacks == "" {
-		t.Errorf("without its fork, the copy has %d bytes and lacks %q", c.Size(), c.Lacks)
+	if _, _, err := unwritten.Write(newDisk(t).Store, new(History), func() error { return nil }); !errors.Is(err, ErrForkGone) {
+		t.Errorf("writing a fork that has ended gives %v", err)
 	}
+	c = must.Get(g.CopyPages(ErrForkGone)) // as for a container's first process
+	if c.Memory.Size() != page || c.Lacks == "" {
+		t.Errorf("without its fork, the copy has %d bytes and lacks %q", c.Memory.Size(), c.Lacks)
+	}
+}
+
+func TestAForkOfAFrozenProcessHasWhatAForkLacks(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	memory, addr, self := area(t, 3*page)
+	shared := must.Get(unix.Mmap(-1, 0, page, readWrite, unix.MAP_SHARED|unix.MAP_ANONYMOUS))
+	defer func() { must.Succeed(t, unix.Munmap(shared)) }()
+	want := slices.Repeat([]byte{1}, len(memory))
+	copy(memory, want)
+	shared[0] = 1
+	must.Succeed(t, errors.Join(unix.Madvise(memory[page:2*page], unix.MADV_WIPEONFORK), unix.Madvise(memory[2*page:], unix.MADV_DONTFORK)))
+	g := must.Get(PlanGlance(self))
+	child := int(forkSelf(must.Get(unix.BytePtrFromString(family.ForkName))))
+	g.Keep(nil, must.Get(proc.Identify(child)), Guard{}, 0)
+	c := must.Get(g.CopyFrozen())
+	clear(memory)
+	clear(shared)
+	kept, got := stored(t, c), make([]byte, len(memory))
+	if _, err := kept.ReadAt(got, addr); err != nil || !slices.Equal(got, want) || c.Lacks != "" {
+		t.Errorf("the private pages differ (%v), or it lacks %q", err, c.Lacks)
+	}
+	if _, err := kept.ReadAt(got[:1], int64(uintptr(unsafe.Pointer(&shared[0])))); err != nil || got[0] != 1 {
+		t.Errorf("the shared page has %d (%v)", got[0], err)
+	}
+	g.Close()
+	must.Get(unix.Wait4(child, nil, unix.WALL, nil))
 }

@@ -9,75 +9,149 @@ import (
 	"lull.example/lull/internal/snapshot"
 )
 
-// A heap reads the tables of Go's allocator, which say what each page is for.
+const (
+	heapPage     = 1 << goruntime.PageShift
+	pagesInArena = 1 << (goruntime.ArenaShift - goruntime.PageShift)
+)
+
+// A heap is what the tables of Go's allocator say of a copy's pages.
 type heap struct {
-	arenas uint64
-	// page returns nil for a page that cannot be had, which reads as zeros.
-	page func(addr uint64) []byte
-	// isUnsure is set once the tables have said something impossible.
-	isUnsure bool
+	copy *Copy
+	// cache has the pages from which single words have been read. The last is at lastAddr.
+	cache    pageSet
+	last     []byte
+	lastAddr uint64
+
+	// arenas begins at the address low. An arena that is not the heap's is nil. Each other gives every page's number among the spans, or 0 if it has no objects.
+	arenas []*[pagesInArena]int32
+	low    uint64
+	spans  []span
+	// stacks has the spans that the runtime manages by itself, and odd has the pages of which the tables say something impossible.
+	stacks, odd []image.Range
+	bitWords    int
 }
 
-// A span is a run of the heap's pages. It has objects of one size, or stacks and the like, or is free.
+// A span is a run of the heap's pages that has objects of one size.
 type span struct {
-	image.Range
-	state       byte
-	objectSize  uint64
-	hasPointers bool
-	reached     []uint64 // a bit for each object, for a tracing
+	start, objectSize uint64
+	survivors         uint64 // the address of a bit for each object: it outlived the last collection
+	bits              int    // where its objects begin in a tracing's bitmaps, in words
+	count, divider    uint32
+	hasPointers       bool
+	isQueued          bool
 }
 
-func (s *span) hasObjects() bool { return s.state == goruntime.SpanInUse }
-func (s *span) isFree() bool     { return !s.hasObjects() && s.state != goruntime.SpanManual }
+func (s *span) size() uint64 { return uint64(s.count) * s.objectSize }
 
+func (s *span) bitWords() int { return int(s.count+63) / 64 }
+
+// word returns zero for memory that the copy lacks.
 func (h *heap) word(addr uint64) uint64 {
-	page := h.page(addr &^ (snapshot.PageSize - 1))
-	if page == nil || addr%8 != 0 {
+	start := addr &^ (snapshot.PageSize - 1)
+	if start == 0 || addr >= endOfMemory || addr%8 != 0 {
 		return 0
 	}
-	return binary.LittleEndian.Uint64(page[addr%snapshot.PageSize:])
+	if start != h.lastAddr {
+		h.lastAddr, h.last = start, h.page(start)
+	}
+	return binary.LittleEndian.Uint64(h.last[addr-start:])
+}
+
+func (h *heap) page(addr uint64) (page []byte) {
+	const mostPages = 32 << 20 / snapshot.PageSize // the records of a heap of 1.5 GiB
+	if page = h.cache[addr]; page != nil {
+		return page
+	}
+	if len(h.cache) < mostPages {
+		page = make([]byte, snapshot.PageSize)
+	} else {
+		for other := range h.cache {
+			page = h.cache[other]
+			delete(h.cache, other)
+			break
+		}
+	}
+	h.copy.fill(page, addr, func(_, _ uint64) {})
+	h.cache[addr] = page
+	return page
 }
 
 func (h *heap) byteAt(addr uint64) byte { return byte(h.word(addr&^7) >> (addr % 8 * 8)) }
 
-// eachPart cuts some ordered pages at the bounds of spans, and calls do with each part. Outside the heap the span is nil.
-func (h *heap) eachPart(pages []image.Range, do func(image.Range, *span)) {
-	var last *span
-	for _, run := range pages {
-		for addr := run.Addr; addr < run.End(); {
-			end := min(run.End(), (addr>>goruntime.ArenaShift+1)<<goruntime.ArenaShift)
-			if last == nil || !last.Contains(addr) {
-				last = h.spanAt(addr)
+// pageAt returns the place of an address's page in the arenas, or nil outside the heap.
+func (h *heap) pageAt(addr uint64) *int32 {
+	if i := (addr - h.low) >> goruntime.ArenaShift; i < uint64(len(h.arenas)) && h.arenas[i] != nil {
+		return &h.arenas[i][addr/heapPage%pagesInArena]
+	}
+	return nil
+}
+
+// read finds the spans that the copy has pages of.
+func (h *heap) read(pace func() error) error {
+	const arenaSize, mostArenas = 1 << goruntime.ArenaShift, 1 << 14
+	table, records := h.copy.runtime.Arenas, map[uint64]uint64{}
+	for _, r := range h.copy.Memory.Mapped { // and not only what was written, since a pointer may lead to the empty start of a large object
+		for addr := r.Addr &^ (arenaSize - 1); addr < min(r.End(), 1<<goruntime.AddressBits); addr += arenaSize {
+			if record := h.word(goruntime.ArenaEntry(table, addr)); record != 0 && len(records) < mostArenas {
+				records[addr] = record
+				h.addArena(addr)
 			}
-			if last != nil {
-				end = min(run.End(), last.End())
-			}
-			do(image.Range{Addr: addr, Size: end - addr}, last)
-			addr = end
 		}
+	}
+	h.spans = make([]span, 1)
+	var next uint64
+	for _, r := range h.copy.Memory.Ranges {
+		for addr := max(next, r.Addr&^(heapPage-1)); addr < r.End(); addr = next {
+			if record := records[addr&^(arenaSize-1)]; record == 0 {
+				next = addr&^(arenaSize-1) + arenaSize
+			} else if next = h.addSpan(addr, h.word(goruntime.SpanEntry(record, addr)), next); len(h.spans)%1024 == 0 {
+				if err := pace(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// addArena takes them in order.
+func (h *heap) addArena(addr uint64) {
+	if h.arenas == nil {
+		h.low = addr
+	}
+	if i := int((addr - h.low) >> goruntime.ArenaShift); i >= len(h.arenas) {
+		h.arenas = append(append(h.arenas, make([]*[pagesInArena]int32, i-len(h.arenas))...), new([pagesInArena]int32))
 	}
 }
 
-// spanAt returns nil outside the heap. The entry of a free page may name any span that has had the page.
-func (h *heap) spanAt(addr uint64) *span {
-	const pageSize = 1 << goruntime.PageShift
-	if h.arenas == 0 || addr >= 1<<goruntime.AddressBits {
-		return nil
+// addSpan takes the record that the tables have for a page, and returns the address after its span. No span begins below the last one's end.
+// The record of a free page may be that of any span that has had the page.
+func (h *heap) addSpan(addr, record, lastEnd uint64) (end uint64) {
+	pages := image.Range{Addr: h.word(record + goruntime.SpanStart), Size: min(h.word(record+goruntime.SpanPages), endOfMemory/heapPage) * heapPage}
+	state := h.byteAt(record + goruntime.SpanState)
+	if state != goruntime.SpanInUse && state != goruntime.SpanManual || pages.Addr >= endOfMemory || !pages.Contains(addr) {
+		return addr + heapPage
 	}
-	arena := h.word(goruntime.ArenaEntry(h.arenas, addr))
-	if arena == 0 {
-		return nil
+	s := span{start: pages.Addr, objectSize: h.word(record + goruntime.SpanObjectSize), survivors: h.word(record + goruntime.SpanSurvivors), bits: h.bitWords}
+	mapping, _ := image.Find(h.copy.Memory.Mapped, addr)
+	isSound := pages.Addr%heapPage == 0 && pages.Addr >= max(lastEnd, mapping.Addr) && pages.End() <= mapping.End()
+	switch {
+	case isSound && state == goruntime.SpanManual:
+		h.stacks = add(h.stacks, pages)
+		return pages.End()
+	case !isSound || s.objectSize < 8 || s.objectSize%8 != 0 || s.objectSize > pages.Size || pages.Size/s.objectSize > math.MaxUint16:
+		h.odd = add(h.odd, image.Range{Addr: addr, Size: heapPage})
+		return addr + heapPage
 	}
-	record := h.word(goruntime.SpanEntry(arena, addr))
-	pages := min(h.word(record+goruntime.SpanPages), endOfMemory/pageSize)
-	s := &span{Range: image.Range{Addr: h.word(record + goruntime.SpanStart), Size: pages * pageSize}, state: h.byteAt(record + goruntime.SpanState)}
-	if record == 0 || s.isFree() || s.Addr >= endOfMemory || !s.Contains(addr) {
-		return &span{Range: image.Range{Addr: addr &^ (pageSize - 1), Size: pageSize}}
+	s.count, s.hasPointers = uint32(pages.Size/s.objectSize), h.byteAt(record+goruntime.SpanClass)&1 == 0
+	if s.count > 1 {
+		s.divider = uint32(math.MaxUint32/s.objectSize + 1) // as the runtime divides
 	}
-	s.objectSize, s.hasPointers = h.word(record+goruntime.SpanObjectSize), h.byteAt(record+goruntime.SpanClass)&1 == 0
-	if s.Addr%pageSize != 0 || s.hasObjects() && (s.objectSize < 8 || s.objectSize > s.Size || s.Size/s.objectSize > math.MaxUint16) {
-		h.isUnsure = true
-		return nil
+	for at := pages.Addr; at < pages.End(); at += heapPage {
+		if page := h.pageAt(at); page != nil {
+			*page = int32(len(h.spans))
+		}
 	}
-	return s
+	h.spans, h.bitWords = append(h.spans, s), h.bitWords+s.bitWords()
+	return pages.End()
 }

@@ -1,8 +1,9 @@
 package dump
 
 import (
+	"cmp"
 	"encoding/binary"
-	"math"
+	"math/bits"
 	"slices"
 
 	"lull.example/lull/internal/base/goruntime"
@@ -10,189 +11,196 @@ import (
 	"lull.example/lull/internal/snapshot"
 )
 
-// tracedBytes bounds the memory that is searched for pointers. A larger live heap takes longer to trace than to send.
-const tracedBytes = 32 << 20
-
-// A tracing finds the pages of a copy's heap on which something lives. It starts from the collector's roots, and takes
-// any word for a pointer that could be one. So it keeps all that the collector would, and whatever a dead variable points to.
+// A tracing finds the words of a copy's heap that live. It takes any word for a pointer that could be one,
+// so it keeps all that the collector would, and whatever a dead variable points to.
+//
+// Objects that outlived the last collection count as live, and as roots. They are in the last stored copy already, so that costs little.
+// It also lets one pass in the order of addresses do nearly all the work, with no part of the heap in the agent's memory.
 type tracing struct {
 	heap
-	spans     map[uint64]*span // by each copied page of the heap
-	byStart   map[uint64]*span
-	low, high uint64          // the bounds of those
-	live      map[uint64]bool // pages
-	// recent spares most pointers a look in those maps.
-	recent    [1 << 12]recentPage
-	queue     []image.Range // to be searched
-	allowance int           // of bytes to search
+	// marked and grey have a bit for each object: it lives, and it has yet to be searched for pointers.
+	marked, grey []uint64
+	queue        []int32 // the spans that have grey objects
+	// kept is what lives besides objects: stacks, and a little behind each stale pointer.
+	kept []image.Range
+	// allowance is how many more bytes may be read. A young heap whose pointers lead far in many steps would use it up.
+	allowance int64
+	buf       []byte
+	pace      func() error
 }
 
-type recentPage struct {
-	addr   uint64
-	span   *span
-	isLive bool
-}
-
-func (t *tracing) recall(page uint64) *recentPage {
-	p := &t.recent[page/snapshot.PageSize%uint64(len(t.recent))]
-	if p.addr != page {
-		*p = recentPage{addr: page, span: t.spanOf(page)}
-	}
-	return p
-}
-
-func (t *tracing) markLive(page uint64) {
-	if p := t.recall(page); !p.isLive {
-		p.isLive, t.live[page] = true, true
-	}
-}
-
-// findDead returns the pages that no expression can reach without making up an address, out of some ordered ones. Page gives their bytes.
-func (c *Copy) findDead(copied []image.Range, page func(addr uint64) []byte) (dead map[uint64]bool) {
+// trace returns nil if all of a copy counts as live. It calls pace now and then, and fails if that does.
+func trace(c *Copy, pace func() error) (*tracing, error) {
+	const passes, leastAllowance = 6, 256 << 20
 	if c.runtime.Arenas == 0 {
-		return nil
+		return nil, nil //nolint:nilnil // as above
 	}
-	t := &tracing{
-		heap:  heap{arenas: c.runtime.Arenas, page: page},
-		spans: make(map[uint64]*span, image.SizeOf(copied)/snapshot.PageSize), byStart: map[uint64]*span{}, live: map[uint64]bool{},
-		low: math.MaxUint64, allowance: tracedBytes,
+	t := &tracing{heap: heap{copy: c, cache: pageSet{}}, buf: make([]byte, snapshot.WindowSize), pace: pace}
+	if err := t.read(pace); err != nil || len(t.spans) == 1 {
+		return nil, err
 	}
-	t.eachPart(copied, func(r image.Range, s *span) {
-		if s != nil {
-			t.low, t.high, t.byStart[s.Addr] = min(t.low, s.Addr), s.End(), s
-			eachPage(r, func(addr uint64) { t.spans[addr] = s })
-		}
-	})
-	if len(t.spans) == 0 || !t.addGoroutines(c.runtime) {
-		return nil
-	}
+	t.marked, t.grey = make([]uint64, t.bitWords), make([]uint64, t.bitWords)
+	t.allowance = leastAllowance + passes*int64(c.Memory.Size())
+	t.markSurvivors()
+	stacks, isSure := t.goroutineStacks()
 	for _, thread := range slices.Concat(c.Frozen, c.Parked) {
-		t.addRegisters(&thread)
+		for _, word := range thread.General {
+			t.follow(word)
+		}
+		t.followAll(thread.Float)
+		t.followAll(thread.FloatControl)
 	}
-	t.queue = append(t.queue, within(c.data, copied)...)
-	isTraced := t.search()
-	if t.isUnsure {
-		return nil
-	}
-	dead = map[uint64]bool{}
-	for addr, s := range t.spans {
-		if !t.live[addr] && (s.isFree() || isTraced) {
-			dead[addr] = true
+	roots := image.Merge(slices.Concat(stacks, t.odd, c.data))
+	for _, r := range within(roots, c.Memory.Ranges) {
+		if err := t.search(r); err != nil {
+			return nil, err
 		}
 	}
-	return dead
+	if err := t.drain(); err != nil {
+		return nil, err
+	}
+	if !isSure || t.allowance <= 0 { // so only the free pages are known to be dead
+		for i := range t.marked {
+			t.marked[i] = ^uint64(0)
+		}
+		roots = append(roots, t.stacks...)
+	}
+	t.kept, t.grey, t.cache = image.Merge(append(t.kept, roots...)), nil, nil
+	return t, nil
 }
 
-// copyLive fills the room from a fork. It traces the heap as it reads, so it never reads the garbage, which is often most of a process.
-func (c *Copy) copyLive(from Source, l layout) error {
-	read, err := readPages(from, nil, within(l.data, l.wanted), l.away, c.room)
-	if err != nil {
-		return err
-	}
-	pages := c.room.index(read)
-	traced := Copy{Image: c.Image, runtime: from.Runtime, data: l.data}
-	dead := traced.findDead(l.wanted, func(addr uint64) []byte {
-		page := pages[addr]
-		if page != nil {
-			return page
-		}
-		if _, isWanted := image.Find(l.wanted, addr); !isWanted {
-			return nil
-		}
-		page = c.room.page(len(pages))
-		_, err := from.Memory.ReadAt(page, int64(addr))
-		if err != nil { // the reading of the rest meets it again
-			return nil
-		}
-		pages[addr], read = page, add(read, pageAt(addr))
-		return page
-	})
-	var rest []image.Range
-	for _, r := range l.wanted {
-		eachPage(r, func(addr uint64) {
-			if !dead[addr] && pages[addr] == nil {
-				rest = add(rest, pageAt(addr))
+// isSearched reports whether a span's objects may lead to others. A weak pointer leads to a small number that holds the address.
+func (s *span) isSearched() bool {
+	const weakHandle = 16
+	return s.hasPointers || s.objectSize <= weakHandle
+}
+
+func (t *tracing) markSurvivors() {
+	for number := range t.spans {
+		s := &t.spans[number]
+		for i := range s.bitWords() {
+			survivors := t.word(s.survivors+8*uint64(i)) & (^uint64(0) >> max(0, 64*(i+1)-int(s.count)))
+			if t.marked[s.bits+i] = survivors; survivors != 0 && s.isSearched() {
+				t.grey[s.bits+i] = survivors
+				t.enqueue(int32(number))
 			}
-		})
-	}
-	c.Memory.Ranges, err = readPages(from, read, rest, l.away, c.room)
-	return err
-}
-
-func eachPage(r image.Range, do func(addr uint64)) {
-	for addr := r.Addr &^ (snapshot.PageSize - 1); addr < r.End(); addr += snapshot.PageSize {
-		do(addr)
+		}
 	}
 }
 
-// addGoroutines queues the used part of each stack. It reports false if it cannot find them all.
-func (t *tracing) addGoroutines(tables goruntime.Tables) bool {
+func (t *tracing) enqueue(number int32) {
+	if s := &t.spans[number]; !s.isQueued {
+		s.isQueued, t.queue = true, append(t.queue, number)
+	}
+}
+
+// goroutineStacks returns the used part of each stack, and reports whether it has found them all.
+func (t *tracing) goroutineStacks() (stacks []image.Range, isSure bool) {
 	const belowSP = 16 // for a saved frame pointer
-	layout := tables.G
-	all, count := t.word(tables.AllGs), t.word(tables.AllGs+8)
-	if count == 0 || count > uint64(len(t.spans))*snapshot.PageSize/layout.Size {
-		return false
+	tables := t.copy.runtime
+	layout, all, count := tables.G, t.word(tables.AllGs), t.word(tables.AllGs+8)
+	if count == 0 || count > uint64(t.copy.Memory.Size())/layout.Size {
+		return nil, false
 	}
 	stackOf := func(g uint64) (low, high uint64) { return t.word(g + layout.StackLo), t.word(g + layout.StackHi) }
+	addStack := func(low, high uint64) {
+		if low < high && high < endOfMemory {
+			stacks = append(stacks, image.Range{Addr: low &^ 7, Size: high&^7 - low&^7})
+		}
+	}
 	for i := range count {
 		g := t.word(all + 8*i)
-		s := t.spans[g&^(snapshot.PageSize-1)]
-		if s == nil || !s.hasObjects() {
-			return false
+		if page := t.pageAt(g); page == nil || *page == 0 {
+			return nil, false
 		}
 		low, high := stackOf(g)
 		status := uint32(t.word((g+layout.Status)&^7)>>((g+layout.Status)%8*8)) &^ goruntime.StatusScanBit
 		sp, thread := t.word(g+layout.SP), t.word(g+layout.M)
 		switch {
 		case status == goruntime.StatusCopyStack: // it has a second stack, which only its thread knows
-			return false
+			return nil, false
 		case thread != 0: // so its record does not say where it is, and the thread may be on one of its own stacks
-			t.addStack(low, high)
-			t.addStack(stackOf(t.word(thread + goruntime.MSystemG)))
-			t.addStack(stackOf(t.word(thread + goruntime.MSignalG)))
+			addStack(low, high)
+			addStack(stackOf(t.word(thread + goruntime.MSystemG)))
+			addStack(stackOf(t.word(thread + goruntime.MSignalG)))
 		case status == goruntime.StatusDead:
 		case sp > low+belowSP && sp < high:
-			t.addStack(sp&^7-belowSP, high)
+			addStack(sp-belowSP, high)
 		default:
-			t.addStack(low, high)
+			addStack(low, high)
 		}
 	}
-	return true
+	return stacks, true
 }
 
-func (t *tracing) addStack(low, high uint64) {
-	if low < high && high < endOfMemory {
-		t.keep(image.Range{Addr: low &^ 7, Size: high - low&^7}, true)
+// fetch returns some bytes that are valid until its next call. There may be at most a window of them.
+func (t *tracing) fetch(addr, size uint64) ([]byte, error) {
+	t.allowance -= int64(max(size, snapshot.PageSize))
+	t.copy.fill(t.buf[:size], addr, func(_, _ uint64) {})
+	return t.buf[:size], t.pace()
+}
+
+// search follows all the words of a range.
+func (t *tracing) search(r image.Range) error {
+	for addr := r.Addr; addr < r.End() && t.allowance > 0; addr += snapshot.WindowSize {
+		data, err := t.fetch(addr, min(snapshot.WindowSize, r.End()-addr))
+		if err != nil {
+			return err
+		}
+		t.followAll(data)
 	}
+	return nil
 }
 
-func (t *tracing) addRegisters(registers *image.Thread) {
-	for _, word := range registers.General {
-		t.follow(word)
-	}
-	t.followAll(registers.Float)
-	t.followAll(registers.FloatControl)
-}
-
-// search empties the queue, and reports false if that would take too long.
-func (t *tracing) search() bool {
+// drain searches the grey objects in rounds, each in the order of addresses.
+func (t *tracing) drain() error {
 	for len(t.queue) > 0 && t.allowance > 0 {
-		r := t.queue[len(t.queue)-1]
-		t.queue = t.queue[:len(t.queue)-1]
-		eachPage(r, func(addr uint64) {
-			page := t.page(addr)
-			if page != nil && t.allowance > 0 {
-				page = page[max(r.Addr, addr)-addr : min(r.End()-addr, snapshot.PageSize)]
-				t.allowance -= len(page)
-				t.followAll(page)
+		round := t.queue
+		t.queue = nil
+		slices.Sort(round)
+		for _, number := range round {
+			if err := t.searchSpan(&t.spans[number]); err != nil || t.allowance <= 0 {
+				return err
 			}
-		})
+		}
 	}
-	return t.allowance > 0
+	return nil
+}
+
+// searchSpan goes on until the span has no grey object. It counts as queued meanwhile.
+func (t *tracing) searchSpan(s *span) (err error) {
+	defer func() { s.isQueued = false }()
+	grey := t.grey[s.bits:][:s.bitWords()]
+	var data []byte
+	if s.size() <= snapshot.WindowSize {
+		data, err = t.fetch(s.start, s.size())
+	}
+	for i := 0; i < len(grey) && err == nil; i++ {
+		if grey[i] == 0 {
+			continue
+		}
+		first, end := firstRun(grey[i])
+		grey[i] &^= ^uint64(0) >> (64 - end)
+		if start, size := uint64(64*i+first)*s.objectSize, uint64(end-first)*s.objectSize; data != nil {
+			t.followAll(data[start:][:size])
+		} else {
+			for _, r := range within([]image.Range{{Addr: s.start + start, Size: size}}, t.copy.Memory.Ranges) {
+				err = cmp.Or(err, t.search(r))
+			}
+		}
+		i = -1 // those may lead to any of the span's objects
+	}
+	return err
+}
+
+// firstRun returns the bounds of the lowest run of ones in a word that has some.
+func firstRun(word uint64) (first, end int) {
+	first = bits.TrailingZeros64(word)
+	return first, first + bits.TrailingZeros64(^(word >> first))
 }
 
 func (t *tracing) followAll(data []byte) {
-	for low, width := t.low, t.high-t.low; len(data) >= 8; data = data[8:] {
+	for low, width := t.low, uint64(len(t.arenas))<<goruntime.ArenaShift; len(data) >= 8; data = data[8:] {
 		if word := binary.LittleEndian.Uint64(data); word-low < width {
 			t.follow(word)
 		}
@@ -201,52 +209,63 @@ func (t *tracing) followAll(data []byte) {
 
 // follow keeps what a word may point to.
 func (t *tracing) follow(addr uint64) {
-	// A weak pointer leads to a number that holds the address, in an object of at most this size.
-	const weakHandle = 16
-	page := addr &^ (snapshot.PageSize - 1)
-	s := t.recall(page).span
-	if s == nil {
+	const staleBytes, mostStale = 128, 1 << 20
+	page := t.pageAt(addr)
+	if page == nil {
 		return
 	}
-	if !s.hasObjects() { // a stale pointer shows what the stop would have shown
-		t.markLive(page)
+	if *page == 0 { // a stale pointer shows what the stop would have shown
+		if len(t.kept) < mostStale {
+			t.kept = append(t.kept, image.Range{Addr: addr &^ 7, Size: staleBytes})
+		}
 		return
 	}
-	if s.reached == nil {
-		s.reached = make([]uint64, s.Size/s.objectSize/64+1)
+	s := &t.spans[*page]
+	i := (addr - s.start) * uint64(s.divider) >> 32
+	at, bit := s.bits+int(i/64), uint64(1)<<(i%64)
+	if i >= uint64(s.count) || t.marked[at]&bit != 0 {
+		return
 	}
-	i := (addr - s.Addr) / s.objectSize
-	if s.reached[i/64]>>(i%64)&1 == 0 {
-		s.reached[i/64] |= 1 << (i % 64)
-		start := s.Addr + i*s.objectSize
-		t.keep(image.Range{Addr: start, Size: min(s.objectSize, s.End()-start)}, s.hasPointers || s.objectSize <= weakHandle)
+	if t.marked[at] |= bit; s.isSearched() {
+		t.grey[at] |= bit
+		t.enqueue(*page)
 	}
 }
 
-// spanOf also finds the span of a page that was never written, as at the start of a large object whose other pages were.
-func (t *tracing) spanOf(page uint64) *span {
-	s, known := t.spans[page]
-	if known {
-		return s
-	}
-	t.allowance -= 256 // about what the look-up takes
-	if s = t.spanAt(page); s == nil || s.isFree() {
-		return nil
-	}
-	return t.byStart[s.Addr] // nil if none of its pages was copied
-}
-
-func (t *tracing) keep(r image.Range, hasPointers bool) {
-	const costOfPage = 16 // in bytes searched
-	if t.allowance -= int(r.Size / snapshot.PageSize * costOfPage); t.allowance <= 0 {
+// mask says which words of a window live. The windows must come in order. A nil tracing takes all for live.
+func (t *tracing) mask(addr uint64, live *snapshot.WordMask) {
+	const size = snapshot.WindowSize
+	if *live = (snapshot.WordMask{}); t == nil || t.pageAt(addr) == nil {
+		live.Set(0, size)
 		return
 	}
-	if r.Size <= snapshot.PageSize {
-		eachPage(r, t.markLive)
-	} else {
-		eachPage(r, func(addr uint64) { t.live[addr] = true })
+	set := func(start, end uint64) {
+		if start, end = max(start, addr), min(end, addr+size); start < end {
+			live.Set(start-addr, end-addr)
+		}
 	}
-	if hasPointers {
-		t.queue = append(t.queue, r)
+	for at, last := addr, int32(0); at < addr+size; at += heapPage {
+		number := *t.pageAt(at)
+		if number == last {
+			continue
+		}
+		last = number
+		s := &t.spans[number]
+		for i, marked := range t.marked[s.bits:][:s.bitWords()] {
+			for marked != 0 {
+				first, end := firstRun(marked)
+				marked &^= ^uint64(0) >> (64 - end)
+				set(s.start+uint64(64*i+first)*s.objectSize, s.start+min(uint64(64*i+end)*s.objectSize, s.size()))
+			}
+		}
+	}
+	for len(t.kept) > 0 && t.kept[0].End() <= addr {
+		t.kept = t.kept[1:]
+	}
+	for _, r := range t.kept {
+		if r.Addr >= addr+size {
+			break
+		}
+		set(r.Addr, r.End())
 	}
 }

@@ -21,7 +21,6 @@ import (
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/image"
-	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/target"
 )
 
@@ -129,16 +128,15 @@ func TestRandomMappingsAgreeWithTheKernel(t *testing.T) {
 			t.Parallel()
 			source, mappings := startMappings(t, seed)
 			charged := watchCharge(t, source.PID)
-			var f file
 			kept, lacks := map[string]*target.Copy{}, map[string]string{}
-			keep := func(name string, list lister, room int) {
-				c, err := NewBuffer(room).copyOf(source, must.Get(readLayout(source, list)), Options{ForSteps: seed%2 == 0})
+			keep := func(name string, list lister, spools *Spools) {
+				c, err := spools.copyOf(source, must.Get(readLayout(source, list)), nil)
 				must.Succeed(t, err)
-				kept[name], lacks[name] = f.open(f.store(c, snapshot.Block{})), c.Lacks
+				kept[name], lacks[name] = stored(t, c), c.Lacks
 			}
-			keep("whole", bestLister(), 0)
-			keep("old kernel's", listByEntries, 0)
-			keep("small", bestLister(), (3+seed%20)<<20)
+			keep("whole", bestLister(), NewSpools(t.TempDir(), seed%2)) // in memory, or on the disk
+			keep("old kernel's", listByEntries, NewSpools(t.TempDir(), 0))
+			keep("small", bestLister(), noRoom())
 			hasTerabyte := slices.ContainsFunc(mappings, func(m made) bool { return strings.Contains(m.Story, "TiB") })
 			if lacks["whole"] != "" && (canScan() || !hasTerabyte) || lacks["old kernel's"] != "" && !hasTerabyte {
 				t.Errorf("the copies lack %q", lacks)

@@ -1,6 +1,9 @@
 package dump
 
 import (
+	"cmp"
+	"slices"
+
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/snapshot"
 )
@@ -50,4 +53,8 @@ func first(ranges []image.Range, room *uint64) (taken []image.Range) {
 		taken, *room = append(taken, r), *room-r.Size
 	}
 	return taken
+}
+
+func shortestFirst(ranges []image.Range) []image.Range {
+	return slices.SortedStableFunc(slices.Values(ranges), func(a, b image.Range) int { return cmp.Compare(a.Size, b.Size) })
 }

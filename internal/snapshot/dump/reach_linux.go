@@ -2,6 +2,7 @@ package dump
 
 import (
 	"encoding/binary"
+	"io"
 	"math/bits"
 
 	"lull.example/lull/internal/base/budget"
@@ -24,13 +25,12 @@ const (
 // A search copies the pages that some roots reach, fewest pointers away first.
 // It takes any word for a pointer that could be one, so it needs no types.
 type search struct {
-	from   Source
-	wanted []image.Range
-	room   *room
-	pages  map[uint64]*searchedPage
-	copied []image.Range
-	count  int
-	limit  budget.Budget
+	memory      io.ReaderAt
+	wanted      []image.Range
+	pages       map[uint64]*searchedPage
+	copied      []image.Range
+	count, most int // pages
+	limit       budget.Budget
 
 	queue      []image.Range
 	goroutines map[uint64]bool
@@ -43,26 +43,25 @@ type searchedPage struct {
 	searched uint64 // a bit for each unit
 }
 
-func newSearch(from Source, wanted []image.Range, r *room) *search {
-	return &search{from: from, wanted: wanted, room: r, pages: map[uint64]*searchedPage{}, goroutines: map[uint64]bool{}}
+func newSearch(memory io.ReaderAt, wanted []image.Range) *search {
+	return &search{memory: memory, wanted: wanted, pages: map[uint64]*searchedPage{}, goroutines: map[uint64]bool{}}
 }
 
-// reach gives half of the room to the request, and the rest to the globals.
-func reach(from Source, l layout, r *room) []image.Range {
-	s := newSearch(from, l.wanted, r)
-	pages := r.size() / snapshot.PageSize
-	s.follow(from.Roots(), pages/2)
-	for _, p := range s.pages { // what they point to has left the queue
-		p.searched = 0
+// found returns the pages that have been copied.
+func (s *search) found() pageSet {
+	found := pageSet{}
+	for addr, p := range s.pages {
+		if p.data != nil {
+			found[addr] = p.data
+		}
 	}
-	s.follow(l.globals, pages)
-	return s.copied
+	return found
 }
 
-// follow copies until the room has some number of pages. Many pointers lead to the same few, so that alone would not bound its work.
+// follow copies until it has some number of pages. Many pointers lead to the same few, so that alone would not bound its work.
 func (s *search) follow(roots []image.Range, limit int) {
 	const stepsForPage, leastSteps = 2048, 1 << 16
-	s.queue, s.limit = roots, budget.New(leastSteps+stepsForPage*uint64(limit), 0)
+	s.queue, s.most, s.limit = roots, limit, budget.New(leastSteps+stepsForPage*uint64(limit), 0)
 	for s.count < limit && len(s.queue)+len(s.stacks) > 0 && s.limit.Work(1) {
 		var r image.Range
 		if len(s.stacks) > 0 {
@@ -144,10 +143,11 @@ func (s *search) page(addr uint64) *searchedPage {
 		return p
 	}
 	p := new(searchedPage)
-	if _, wanted := image.Find(s.wanted, addr); wanted && s.count*snapshot.PageSize < s.room.size() && s.limit.Work(budget.ReadSteps) {
+	if _, wanted := image.Find(s.wanted, addr); wanted && s.count < s.most && s.limit.Work(budget.ReadSteps) {
 		s.pages[addr] = p
-		if _, err := s.from.Memory.ReadAt(s.room.page(s.count), int64(addr)); err == nil {
-			p.data, s.copied, s.count = s.room.page(s.count), add(s.copied, pageAt(addr)), s.count+1
+		data := make([]byte, snapshot.PageSize)
+		if _, err := s.memory.ReadAt(data, int64(addr)); err == nil {
+			p.data, s.copied, s.count = data, add(s.copied, pageAt(addr)), s.count+1
 		}
 	}
 	return p

@@ -1,0 +1,88 @@
+package lend
+
+import (
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/image/copier"
+	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
+)
+
+// stepLimit bounds the run that finds what a private step will read.
+const stepLimit = 20 * time.Millisecond
+
+// ownRanges lists a request's own memory in a copy: its goroutines, the records that join them to it,
+// what their variables reach, and what a private step from its breakpoint will read. A snapshot keeps that for longer than the rest.
+func (a *Copies) ownRanges(ctx context.Context, c *heldCopy, from io.ReaderAt, r reading) []image.Range {
+	m, request, memory := c.member, r.request, &recorder{from: from}
+	if r.hit != nil {
+		request.G = r.hit.Registers.G()
+		ctx, cancel := context.WithTimeout(ctx, stepLimit)
+		defer cancel()
+		memory.read = a.stepRanges(ctx, m, from, r.hit.Registers)
+	}
+	var chains []token.Chain
+	var links []token.Link
+	for _, link := range slices.Concat([]token.Link{request.Link}, request.StackLinks) {
+		if !slices.Contains(links, link) {
+			chain, _, _ := chainIn(m, memory, hostapi.DumpRequest{Start: hostapi.Start{Link: link}, G: request.G}) // a plain build has none
+			links, chains = append(links, link), append(chains, chain)
+		}
+	}
+	others := slices.Clone(request.Goroutines)
+	if records, err := m.Local.CallRecords(from); err == nil {
+		for i, chain := range chains {
+			for _, activity := range relatedTo(records, chain) {
+				others = append(others, activity.Goroutine.Addr)
+			}
+			goroutines := slices.Clone(others)
+			for _, g := range chain.Goroutines {
+				goroutines = append(goroutines, g.Addr)
+			}
+			records.Footprint(links[i], goroutines, memory.note)
+		}
+	}
+	for _, addr := range r.ahead.Addrs {
+		memory.note(addr, target.BlockSize)
+	}
+	p, err := m.Copier()
+	if err != nil {
+		return memory.read
+	}
+	p = p.In(from, c.still)
+	add := func(copied *image.Image, err error) {
+		if err == nil { // or else a reading of the whole copy has a gap there too
+			memory.read = append(memory.read, copied.Memory.Ranges...)
+		}
+	}
+	for _, link := range links {
+		if !link.IsZero() || request.G != 0 {
+			add(copyStart(p, link, r.hit, request.G))
+		}
+	}
+	const mostOthers, sizeOfOther = 64, 8 << 10
+	for _, g := range others[:min(len(others), mostOthers)] {
+		add(p.Goroutine(g, copier.Options{Size: sizeOfOther, Frozen: true}))
+	}
+	return memory.read
+}
+
+// A recorder notes what is read through it.
+type recorder struct {
+	from io.ReaderAt
+	read []image.Range
+}
+
+func (r *recorder) note(addr, size uint64) {
+	r.read = append(r.read, image.Range{Addr: addr, Size: size})
+}
+
+func (r *recorder) ReadAt(buf []byte, addr int64) (int, error) {
+	r.note(uint64(addr), uint64(len(buf)))
+	return r.from.ReadAt(buf, addr)
+}
