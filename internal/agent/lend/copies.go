@@ -242,6 +242,7 @@ var (
 
 // dumpGlanced is Dump for a process that has been glanced at. It may have ended since.
 func (a *Copies) dumpGlanced(request hostapi.DumpRequest) (hostapi.Dumped, error) {
+	a.giveWay() // to the first reading
 	g := a.glances.use(request.Name)
 	if g == nil {
 		return hostapi.Dumped{}, errGlanceGone

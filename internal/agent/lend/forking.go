@@ -32,10 +32,11 @@ var errUncollapsed = fmt.Errorf("%.0wits heap was still being made ready for for
 
 // A forkPlan is the room for one fork, and how to make it.
 type forkPlan struct {
-	time  time.Duration // for which the process will stand still
-	guard dump.Guard
-	life  time.Duration
-	free  func()
+	footprint proc.Footprint
+	time      time.Duration // for which the process will stand still
+	guard     dump.Guard
+	life      time.Duration
+	free      func()
 }
 
 // planFork says why a member is not to be forked now. Otherwise it makes room for the fork, until free is called.
@@ -51,6 +52,7 @@ func (a *Copies) planFork(m *members.Member, isFrozen bool) (plan forkPlan, err 
 		return plan, fmt.Errorf("it cannot be forked: %w", known.err)
 	}
 	oldest, hasForks := a.forks.oldestOf(m.PID)
+	plan.footprint = footprint
 	plan.guard, plan.life = known.guard, known.guard.Life(known.guard.Headroom(known.spare, footprint))
 	plan.free, err = a.forks.reserve(m.PID, known, footprint)
 	if err != nil || isFrozen {
@@ -92,7 +94,6 @@ func (a *Copies) beginFork(m *members.Member, plan forkPlan) error {
 	if plan.time > seenFork && !a.Dip(plan.time, seenFork) {
 		return fmt.Errorf("%.0wits host's clock could not hide a fork of %d ms just then", errPastPace, plan.time.Milliseconds())
 	}
-	a.heaps.update(m, func(h *heapState) { h.forked = time.Now() })
 	return nil
 }
 

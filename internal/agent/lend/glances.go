@@ -161,6 +161,7 @@ func (a *Copies) Glance(ctx context.Context, request hostapi.DumpRequest) (hosta
 		if a.heaps.want(); !isAwaited {
 			a.awaitCollapse(ctx, m)
 		}
+		a.giveWay()
 		seen, err := a.sight(m, request, hit, isAwaited)
 		if err != nil {
 			return reply, err
@@ -296,9 +297,10 @@ func (a *Copies) look(g *glimpse, request freeze.GlanceRequest) error {
 			return nil
 		}
 		request.ForkLife, request.ForkTime = plan.life, plan.time
+		ended := a.heaps.noteFork(g.member, plan.footprint)
 		g.free = func() {
 			plan.free()
-			a.heaps.changed.Broadcast()
+			go ended()
 		}
 	}
 	seen, threads, err := local.Glance(request)

@@ -24,8 +24,6 @@ import (
 const (
 	// seenFork is the most of a fork that a process may see. Its clock hides the rest, up to longestFork.
 	seenFork, longestFork = 4 * time.Millisecond, 14 * time.Millisecond
-	// cheapFork is not worth a collapse.
-	cheapFork = 3 * time.Millisecond
 	// These are what a fork takes for a table of 512 entries, for a small page, and for a part of a huge page that has been split.
 	tableTime, smallPageTime, splitPageTime = 3 * time.Microsecond, 90 * time.Nanosecond, 25 * time.Nanosecond
 	// collapseTime is the agent's CPU time for one huge page.
@@ -33,8 +31,9 @@ const (
 
 	// readyFor is how long heaps are kept ready after the last sign of a snapshot, since a breakpoint may last only a moment.
 	readyFor = 10 * time.Minute
-	// A split page keeps all its memory beside the parts that were copied. So it is collapsed again after tidyDelay, however cheap the next fork is.
-	tidyDelay = 5 * time.Second
+	// A split page keeps all its memory beside the parts that were copied. So once those may be one such part of a process,
+	// it is collapsed again tidyDelay after its last fork, however cheap the next one is.
+	wastedShare, tidyDelay = 10, 5 * time.Second
 	// failedRest is the wait after a collapse that did not help, as on a host with no free huge page.
 	failedRest = 30 * time.Second
 )
@@ -43,9 +42,11 @@ const (
 type heapState struct {
 	// huge is the bytes that were in huge pages after the last collapse, and faulted is the member's proc.Footprint.Faulted then.
 	huge, faulted int64
-	collapsed     time.Time // zero if it never was
-	forked        time.Time // or when a fork was last wanted
-	hasFailed     bool      // the last collapse left it too large to fork
+	// wasted is what it has faulted since then while it had forks.
+	wasted    int64
+	collapsed time.Time // zero if it never was
+	forked    time.Time // or when a fork was last wanted
+	hasFailed bool      // the last collapse left it too large to fork
 }
 
 // forkTime estimates how long a fork takes, if some of the process's bytes are mapped by small pages.
@@ -96,6 +97,18 @@ func (t *heaps) hurry(m *members.Member) {
 	t.want()
 	t.update(m, func(h *heapState) { h.forked = time.Now() })
 	t.changed.Broadcast()
+}
+
+// noteFork returns what is to be called when a member's new fork has ended.
+func (t *heaps) noteFork(m *members.Member, before proc.Footprint) (ended func()) {
+	t.update(m, func(h *heapState) { h.forked = time.Now() })
+	return func() {
+		if t.of(m).huge > 0 {
+			faulted := proc.FootprintOf(m.PID).Faulted - before.Faulted
+			t.update(m, func(h *heapState) { h.wasted += faulted })
+		}
+		t.changed.Broadcast()
+	}
 }
 
 func (t *heaps) areWanted() bool {
@@ -173,12 +186,12 @@ func (a *Copies) needsCollapse(m *members.Member) bool {
 	switch {
 	case hasForks, h.hasFailed && time.Since(h.collapsed) < failedRest:
 		return false
-	case isSplit && time.Since(h.forked) > tidyDelay:
+	case isSplit && h.wasted > h.huge/wastedShare && time.Since(h.forked) > tidyDelay:
 		return true
 	case !isSplit && time.Since(h.collapsed) < tidyDelay: // so what is left cannot be collapsed
 		return false
 	}
-	return a.heaps.forkTime(m, proc.FootprintOf(m.PID)) > cheapFork
+	return a.heaps.forkTime(m, proc.FootprintOf(m.PID)) > seenFork
 }
 
 // collapse stops at the member's next fork, since a collapse of pages that a fork shares would double them.
@@ -216,6 +229,6 @@ func (a *Copies) collapse(m *members.Member) {
 	small := dump.SmallBytes(m.PID)
 	a.heaps.update(m, func(h *heapState) {
 		h.huge, h.faulted, h.collapsed = max(0, footprint.Written-small), footprint.Faulted, time.Now()
-		h.hasFailed = h.forkTime(footprint, small) > longestFork
+		h.wasted, h.hasFailed = 0, h.forkTime(footprint, small) > longestFork
 	})
 }

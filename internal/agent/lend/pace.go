@@ -32,6 +32,19 @@ func (a *Copies) GlanceCost() hostapi.GlanceCost {
 // IsSwamped reports whether the host will make no more forks until some have been copied.
 func (a *Copies) IsSwamped() bool { return a.forks.count() >= mostForks }
 
+// giveWay has storing rest for a moment, since a request or its user is waiting and may need the cores.
+func (a *Copies) giveWay() {
+	const moment = 30 * time.Millisecond
+	share := a.storingShare()
+	a.storing.mu.Lock()
+	defer a.storing.mu.Unlock()
+	a.storing.settle(share)
+	a.storing.debt = max(a.storing.debt, burst+time.Duration(share*float64(moment)))
+}
+
+// burst is the debt that needs no rest.
+const burst = 5 * time.Millisecond
+
 // longestWait bounds one rest, since after a few seconds the host would count as stalled.
 const longestWait = time.Second
 
@@ -42,13 +55,17 @@ type pace struct {
 	asOf time.Time
 }
 
-// book adds some work to the debt if that has been paid off, or if the work is done already. Otherwise it returns how long to wait.
-func (p *pace) book(work time.Duration, share float64, isDone bool) (wait time.Duration) {
-	const burst = 5 * time.Millisecond
-	p.mu.Lock()
-	defer p.mu.Unlock()
+// settle pays off the debt for the time that has passed. It needs p.mu.
+func (p *pace) settle(share float64) {
 	now := time.Now()
 	p.debt, p.asOf = max(0, p.debt-time.Duration(share*float64(min(now.Sub(p.asOf), time.Hour)))), now
+}
+
+// book adds some work to the debt if that has been paid off, or if the work is done already. Otherwise it returns how long to wait.
+func (p *pace) book(work time.Duration, share float64, isDone bool) (wait time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.settle(share)
 	if p.debt > burst && !isDone {
 		return time.Duration(float64(p.debt) / share)
 	}
