@@ -14,15 +14,19 @@ const (
 	pagesInArena = 1 << (goruntime.ArenaShift - goruntime.PageShift)
 )
 
+// stackPage stands for a page of a span that the runtime manages by itself.
+const stackPage = -1
+
 // A heap is what the tables of Go's allocator say of a copy's pages.
 type heap struct {
 	copy *Copy
 	// cache has the pages from which single words have been read. The last is at lastAddr.
-	cache    pageSet
-	last     []byte
-	lastAddr uint64
+	cache      pageSet
+	cacheLimit int
+	last       []byte
+	lastAddr   uint64
 
-	// arenas begins at the address low. An arena that is not the heap's is nil. Each other gives every page's number among the spans, or 0 if it has no objects.
+	// arenas begins at the address low. An arena that is not the heap's is nil. Each other gives every page's number among the spans, or 0 if it is free, or stackPage.
 	arenas []*[pagesInArena]int32
 	low    uint64
 	spans  []span
@@ -58,11 +62,10 @@ func (h *heap) word(addr uint64) uint64 {
 }
 
 func (h *heap) page(addr uint64) (page []byte) {
-	const mostPages = 32 << 20 / snapshot.PageSize // the records of a heap of 1.5 GiB
 	if page = h.cache[addr]; page != nil {
 		return page
 	}
-	if len(h.cache) < mostPages {
+	if len(h.cache) < h.cacheLimit {
 		page = make([]byte, snapshot.PageSize)
 	} else {
 		for other := range h.cache {
@@ -98,7 +101,7 @@ func (h *heap) read(pace func() error) error {
 			}
 		}
 	}
-	h.spans = make([]span, 1)
+	h.spans = make([]span, 1, 1+h.copy.Memory.Size()/heapPage/2)
 	var next uint64
 	for _, r := range h.copy.Memory.Ranges {
 		for addr := max(next, r.Addr&^(heapPage-1)); addr < r.End(); addr = next {
@@ -138,6 +141,7 @@ func (h *heap) addSpan(addr, record, lastEnd uint64) (end uint64) {
 	switch {
 	case isSound && state == goruntime.SpanManual:
 		h.stacks = add(h.stacks, pages)
+		h.number(pages, stackPage)
 		return pages.End()
 	case !isSound || s.objectSize < 8 || s.objectSize%8 != 0 || s.objectSize > pages.Size || pages.Size/s.objectSize > math.MaxUint16:
 		h.odd = add(h.odd, image.Range{Addr: addr, Size: heapPage})
@@ -147,11 +151,15 @@ func (h *heap) addSpan(addr, record, lastEnd uint64) (end uint64) {
 	if s.count > 1 {
 		s.divider = uint32(math.MaxUint32/s.objectSize + 1) // as the runtime divides
 	}
-	for at := pages.Addr; at < pages.End(); at += heapPage {
-		if page := h.pageAt(at); page != nil {
-			*page = int32(len(h.spans))
-		}
-	}
+	h.number(pages, int32(len(h.spans)))
 	h.spans, h.bitWords = append(h.spans, s), h.bitWords+s.bitWords()
 	return pages.End()
+}
+
+func (h *heap) number(pages image.Range, number int32) {
+	for at := pages.Addr; at < pages.End(); at += heapPage {
+		if page := h.pageAt(at); page != nil {
+			*page = number
+		}
+	}
 }

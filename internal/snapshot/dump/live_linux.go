@@ -32,10 +32,11 @@ type tracing struct {
 // trace returns nil if all of a copy counts as live. It calls pace now and then, and fails if that does.
 func trace(c *Copy, pace func() error) (*tracing, error) {
 	const passes, leastAllowance = 6, 256 << 20
+	const cachedPages = 8 << 20 / snapshot.PageSize // the records of the spans of 400 MiB
 	if c.runtime.Arenas == 0 {
 		return nil, nil //nolint:nilnil // as above
 	}
-	t := &tracing{heap: heap{copy: c, cache: pageSet{}}, buf: make([]byte, snapshot.WindowSize), pace: pace}
+	t := &tracing{heap: heap{copy: c, cache: pageSet{}, cacheLimit: cachedPages}, buf: make([]byte, snapshot.WindowSize), pace: pace}
 	if err := t.read(pace); err != nil || len(t.spans) == 1 {
 		return nil, err
 	}
@@ -50,7 +51,7 @@ func trace(c *Copy, pace func() error) (*tracing, error) {
 		t.followAll(thread.Float)
 		t.followAll(thread.FloatControl)
 	}
-	roots := image.Merge(slices.Concat(stacks, t.odd, c.data))
+	roots := image.Merge(append(append(stacks, t.odd...), c.data...))
 	for _, r := range within(roots, c.Memory.Ranges) {
 		if err := t.search(r); err != nil {
 			return nil, err
@@ -110,7 +111,7 @@ func (t *tracing) goroutineStacks() (stacks []image.Range, isSure bool) {
 	}
 	for i := range count {
 		g := t.word(all + 8*i)
-		if page := t.pageAt(g); page == nil || *page == 0 {
+		if page := t.pageAt(g); page == nil || *page <= 0 {
 			return nil, false
 		}
 		low, high := stackOf(g)
@@ -209,9 +210,9 @@ func (t *tracing) followAll(data []byte) {
 
 // follow keeps what a word may point to.
 func (t *tracing) follow(addr uint64) {
-	const staleBytes, mostStale = 128, 1 << 20
+	const staleBytes, mostStale = 128, 1 << 16
 	page := t.pageAt(addr)
-	if page == nil {
+	if page == nil || *page == stackPage { // the part of a stack that is in use is a root
 		return
 	}
 	if *page == 0 { // a stale pointer shows what the stop would have shown
@@ -245,7 +246,7 @@ func (t *tracing) mask(addr uint64, live *snapshot.WordMask) {
 		}
 	}
 	for at, last := addr, int32(0); at < addr+size; at += heapPage {
-		number := *t.pageAt(at)
+		number := max(0, *t.pageAt(at))
 		if number == last {
 			continue
 		}
