@@ -76,12 +76,10 @@ func (p *Process) records() ([]record, error) {
 	return p.scan(func(_ *Process, r record) (bool, error) { return r.isInvolved(), nil })
 }
 
-// tablePage is the unit in which scan reads the table of goroutines.
-const tablePage = 4096
-
 // scan returns the records that are wanted. Its time grows with the number of goroutines, and its memory only with those.
 // It passes over the goroutines that a partial copy lacks, since that has all of its own request's: see Footprint.
 func (p *Process) scan(wanted func(paged *Process, r record) (bool, error)) (all []record, _ error) {
+	const tablePage = 4096
 	p = p.walk()
 	addr, count, err := p.table()
 	if err != nil {
@@ -173,7 +171,7 @@ func (p *Process) Footprint(call Link, goroutines []uint64, note func(addr, size
 				return
 			}
 			if index, err := readBlock(p.mem, r.addr+uint64(unsafe.Offsetof(abi.LullRecord{}.Index)), 4); err == nil {
-				note((table+uint64(index.u32(0))*wordSize)&^(tablePage-1), tablePage)
+				note(table+uint64(index.u32(0))*wordSize, wordSize)
 			}
 			requests, _ := p.readWork(r)
 			for _, in := range requests {

@@ -2,16 +2,22 @@ package lend
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"slices"
 	"time"
 
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
+	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/snapshot/dump"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
+
+const wordSize = 8
 
 // stepLimit bounds the run that finds what a private step will read.
 const stepLimit = 20 * time.Millisecond
@@ -44,7 +50,15 @@ func (a *Copies) ownRanges(ctx context.Context, c *heldCopy, from io.ReaderAt, r
 			for _, g := range chain.Goroutines {
 				goroutines = append(goroutines, g.Addr)
 			}
-			records.Footprint(links[i], goroutines, memory.note)
+			for _, g := range goroutines[len(others):] {
+				memory.noteSpareStack(g)
+			}
+			records.Footprint(links[i], goroutines, func(addr, size uint64) {
+				if size == wordSize { // it may be in the table of goroutines, which is read by whole pages
+					addr, size = addr&^(snapshot.PageSize-1), snapshot.PageSize
+				}
+				memory.note(addr, size)
+			})
 		}
 	}
 	for _, addr := range r.ahead.Addrs {
@@ -80,6 +94,17 @@ type recorder struct {
 
 func (r *recorder) note(addr, size uint64) {
 	r.read = append(r.read, image.Range{Addr: addr, Size: size})
+}
+
+// noteSpareStack adds what lies just below the stack pointer of a goroutine that waits.
+func (r *recorder) noteSpareStack(g uint64) {
+	var record [goruntime.GSavedSP + wordSize]byte
+	if _, err := r.ReadAt(record[:], int64(g)); err != nil {
+		return
+	}
+	if low, sp := binary.LittleEndian.Uint64(record[goruntime.GStackLo:]), binary.LittleEndian.Uint64(record[goruntime.GSavedSP:]); low < sp {
+		r.note(sp-min(sp-low, dump.SpareStack), min(sp-low, dump.SpareStack))
+	}
 }
 
 func (r *recorder) ReadAt(buf []byte, addr int64) (int, error) {

@@ -21,7 +21,6 @@ func TestAUserWhoAsksForManyDelaysOnlyHerself(t *testing.T) {
 		for _, hit := range []string{"ann1", "ann2", "ann3", "ann4", "bob1", "eve1", "bob2"} {
 			ticket := b.Join(hit[:3], hit)
 			go func() {
-				host.Sending.turns = 1
 				leave := must.Get(host.Sending.Enter(t.Context(), ticket))
 				time.Sleep(time.Second)
 				served = append(served, hit)
@@ -45,6 +44,7 @@ func TestOneWhoGivesUpLeavesTheLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b Backlog
 		host := b.Host("h1")
+		host.Sending.turns = 1
 		leave := must.Get(host.Sending.Enter(t.Context(), b.Join("ann", "first")))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

@@ -22,7 +22,8 @@ type tracing struct {
 	marked, grey []uint64
 	queue        []int32 // the spans that have grey objects
 	// kept is what lives besides objects: stacks, and a little behind each stale pointer.
-	kept []image.Range
+	kept  []image.Range
+	stale int
 	// allowance is how many more bytes may be read. A young heap whose pointers lead far in many steps would use it up.
 	allowance int64
 	buf       []byte
@@ -95,6 +96,9 @@ func (t *tracing) enqueue(number int32) {
 	}
 }
 
+// SpareStack is how much is kept below a goroutine's stack pointer. The frames of a private step may copy slots that they never wrote.
+const SpareStack = 16 << 10
+
 // goroutineStacks returns the used part of each stack, and reports whether it has found them all.
 func (t *tracing) goroutineStacks() (stacks []image.Range, isSure bool) {
 	const belowSP = 16 // for a saved frame pointer
@@ -127,6 +131,10 @@ func (t *tracing) goroutineStacks() (stacks []image.Range, isSure bool) {
 		case status == goruntime.StatusDead:
 		case sp > low+belowSP && sp < high:
 			addStack(sp-belowSP, high)
+			if high < endOfMemory {
+				spare := max(low, sp-min(sp, SpareStack)) &^ 7
+				t.kept = append(t.kept, image.Range{Addr: spare, Size: sp&^7 - spare})
+			}
 		default:
 			addStack(low, high)
 		}
@@ -216,7 +224,7 @@ func (t *tracing) follow(addr uint64) {
 		return
 	}
 	if *page == 0 { // a stale pointer shows what the stop would have shown
-		if len(t.kept) < mostStale {
+		if t.stale++; t.stale < mostStale {
 			t.kept = append(t.kept, image.Range{Addr: addr &^ 7, Size: staleBytes})
 		}
 		return
