@@ -117,7 +117,7 @@ func (s *Spools) release(list ...*spool) {
 	for _, p := range list {
 		if p.users--; p.users == 0 {
 			s.inMemory -= p.charged
-			go p.file.Close() //nolint:errcheck // nothing in it is needed, and freeing its pages takes a while
+			go p.file.Close() // freeing its pages takes a while
 		}
 	}
 }
