@@ -207,7 +207,7 @@ func (a *agent) open() (err error) {
 	a.pauses = pause.NewOwner(a.ctx, freezing)
 	a.parked.Pauses = a.pauses
 	a.lending = &lend.Lender{Members: &a.members, Parked: &a.parked, Pauses: a.pauses, Segments: a.segments}
-	helpers := lend.Helpers{Spools: dump.NewSpools(filepath.Dir(a.config.Home.AgentSegments()), a.config.SnapshotMemory), Dip: a.dip}
+	helpers := lend.Helpers{Spools: dump.NewSpools(filepath.Dir(a.config.Home.AgentSegments()), a.config.SnapshotMemory), Dip: a.dip, Steps: a.checkpoints.Ranges}
 	a.keeping = lend.NewCopies(a.ctx, *a.lending, helpers, a.orders, a.governor)
 	a.hits.copies = a.keeping
 	a.steps = step.NewRunner(a.ctx, step.Config{

@@ -162,13 +162,14 @@ func (s *stretch) stack() image.Range {
 }
 
 // Ranges returns what a private step will read of a process that stands still, such as a fork, from a thread there to its next call.
-// It runs for no longer than ctx lasts.
-func (c *Copier) Ranges(ctx context.Context, m *members.Member, memory io.ReaderAt, at trap.Registers) ([]image.Range, error) {
+// It waits for the member's code while ctx lasts, and then runs for no longer than limit.
+func (c *Copier) Ranges(ctx context.Context, m *members.Member, memory io.ReaderAt, at trap.Registers, limit time.Duration) ([]image.Range, error) {
 	s, err := c.stretchFrom(ctx, m, memory, at)
 	if err != nil {
 		return nil, err
 	}
-	_, _, err = s.run(deadlineOf(ctx))
+	deadline := time.Now().Add(limit)
+	_, _, err = s.run(func() time.Time { return deadline })
 	return s.ranges([]image.Range{s.stack()}), err
 }
 

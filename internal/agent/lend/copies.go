@@ -59,8 +59,8 @@ type Helpers struct {
 	Spools *dump.Spools
 	// Dip slows the host's clock so that a freeze, which begins now, shows as at most seen. It reports whether it could.
 	Dip func(freeze, seen time.Duration) bool
-	// Steps returns what a private step from a thread will read. It may be nil.
-	Steps func(context.Context, *members.Member, io.ReaderAt, trap.Registers) ([]image.Range, error)
+	// Steps returns what a private step from a thread will read, as far as it gets in some time.
+	Steps func(context.Context, *members.Member, io.ReaderAt, trap.Registers, time.Duration) ([]image.Range, error)
 }
 
 // A base is a process's last copy for a record.
@@ -110,11 +110,11 @@ func (a *Copies) threadOf(m *members.Member, start hostapi.Start) (*target.Threa
 	return &thread, err
 }
 
-// stepRanges has none if the member's code is not loaded yet.
-func (a *Copies) stepRanges(ctx context.Context, m *members.Member, memory io.ReaderAt, at trap.Registers) (ranges []image.Range) {
-	if a.Steps != nil {
-		ranges, _ = a.Steps(ctx, m, memory, at)
-	}
+// stepRanges has none if the member's code is not loaded after some patience.
+func (a *Copies) stepRanges(m *members.Member, memory io.ReaderAt, at trap.Registers, patience, limit time.Duration) []image.Range {
+	ctx, cancel := context.WithTimeout(a.ctx, patience)
+	defer cancel()
+	ranges, _ := a.Steps(ctx, m, memory, at, limit)
 	return ranges
 }
 

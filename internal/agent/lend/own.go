@@ -1,7 +1,6 @@
 package lend
 
 import (
-	"context"
 	"encoding/binary"
 	"io"
 	"slices"
@@ -19,18 +18,16 @@ import (
 
 const wordSize = 8
 
-// stepLimit bounds the run that finds what a private step will read.
-const stepLimit = 20 * time.Millisecond
+// stepLimit bounds the run that finds what a private step will read, and codePatience the wait for its build's code.
+const stepLimit, codePatience = 20 * time.Millisecond, 500 * time.Millisecond
 
 // ownRanges lists a request's own memory in a copy: its goroutines, the records that join them to it,
 // what their variables reach, and what a private step from its breakpoint will read. A snapshot keeps that for longer than the rest.
-func (a *Copies) ownRanges(ctx context.Context, c *heldCopy, from io.ReaderAt, r reading) []image.Range {
+func (a *Copies) ownRanges(c *heldCopy, from io.ReaderAt, r reading) []image.Range {
 	m, request, memory := c.member, r.request, &recorder{from: from}
 	if r.hit != nil {
 		request.G = r.hit.Registers.G()
-		ctx, cancel := context.WithTimeout(ctx, stepLimit)
-		defer cancel()
-		memory.read = a.stepRanges(ctx, m, from, r.hit.Registers)
+		memory.read = a.stepRanges(m, from, r.hit.Registers, codePatience, stepLimit)
 	}
 	var chains []token.Chain
 	var links []token.Link

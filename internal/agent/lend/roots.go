@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"time"
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/hostapi"
@@ -145,9 +146,7 @@ func (a *Copies) rootsOf(m *members.Member, request hostapi.DumpRequest, isFroze
 		}
 	}
 	if hit, _ := a.threadOf(m, request.Start); hit != nil {
-		ctx, cancel := context.WithTimeout(a.ctx, stepLimit/4) // its request may be waiting
-		defer cancel()
-		objects = append(a.stepRanges(ctx, m, m.Local, hit.Registers), objects...)
+		objects = append(a.stepRanges(m, m.Local, hit.Registers, time.Millisecond, stepLimit/5), objects...) // its request may be waiting
 	}
 	if !isFrozen { // the search for its other goroutines looks at them all, which the request cannot wait for
 		chain = token.Chain{}
