@@ -34,8 +34,9 @@ var (
 
 // A Budget has an account for the fleet, and one for each user who has yet to repay. It is not safe for concurrent use.
 type Budget struct {
-	fleet account
-	users map[string]account
+	fleet   account
+	users   map[string]account
+	divided time.Time // when users were last given their parts
 }
 
 // New returns a budget of which nothing is spent.
@@ -44,7 +45,7 @@ func New() *Budget { return &Budget{fleet: newAccount(fleetBurst), users: map[st
 // Charge takes time that the fleet has lost from a user's account, and from the fleet's.
 func (b *Budget) Charge(now time.Time, user string, kind Kind, lost time.Duration) {
 	if _, isKnown := b.users[user]; !isKnown {
-		b.users[user] = newAccount(userBurst)
+		b.users[user], b.divided = newAccount(userBurst), time.Time{}
 	}
 	for _, l := range append(b.fleet.limiting(kind), b.users[user].limiting(kind)...) {
 		for left := int(lost / token); left > 0; left -= l.Burst() { // a limiter takes at most its burst at once
@@ -73,6 +74,11 @@ func (b *Budget) Wait(now time.Time, user string, kind Kind) (wait time.Duration
 
 // divide gives each user who has yet to repay an equal part of the share.
 func (b *Budget) divide(now time.Time) {
+	const period = 100 * time.Millisecond // so that a call takes no longer with many users
+	if now.Sub(b.divided) < period {
+		return
+	}
+	b.divided = now
 	maps.DeleteFunc(b.users, func(_ string, a account) bool { return a.isRepaid(now) })
 	for _, a := range b.users {
 		if part := fullRate / rate.Limit(len(b.users)); a.total.Limit() != part {

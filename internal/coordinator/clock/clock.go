@@ -24,6 +24,8 @@ const (
 	resumeTimeout = 10 * time.Second
 	// joinTimeout is many of an agent's attempts.
 	joinTimeout = 5 * time.Second
+	// SilencePatience is how long a command waits for a silent host, which may be about to answer or to be fenced.
+	SilencePatience = 3 * time.Second
 	// TolerancePercent of the tightest timeout is how far clocks may differ. A
 	// node can see twice that as silence, which must fit in half a timeout (a
 	// leader's lease) together with a heartbeat interval.
@@ -142,18 +144,26 @@ func (c *Clock) AwaitEngaged(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, engageTimeout)
 	defer cancel()
-	_, _ = c.Until(ctx, func(status pacer.Status) bool {
-		for _, id := range status.Silent {
-			if !c.Hosts.IsConnected(c.Orders.Get().HostWith(id)) {
-				return true
-			}
+	for ctx.Err() == nil {
+		status, _ := c.Until(ctx, func(s pacer.Status) bool { return s.Engaged || len(s.Silent)+len(c.severed(s)) > 0 })
+		if status.Engaged || len(status.Silent) == 0 || !c.awaitNoSilence(ctx) {
+			break
 		}
-		return status.Engaged || len(c.severed(status)) > 0
-	})
+	}
 	if status := c.Status(); !status.Engaged {
 		return rpc.Errorf(rpc.Conflict, "the fleet cannot be stopped safely: %s", c.StopsOff(status))
 	}
 	return nil
+}
+
+// awaitNoSilence gives silent hosts a little time, unless one's connection has closed. A destroyed host's stays open.
+func (c *Clock) awaitNoSilence(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, SilencePatience)
+	defer cancel()
+	status, _ := c.Until(ctx, func(s pacer.Status) bool {
+		return len(s.Silent) == 0 || slices.ContainsFunc(s.Silent, func(id pacer.HostID) bool { return !c.Hosts.IsConnected(c.Orders.Get().HostWith(id)) })
+	})
+	return len(status.Silent) == 0
 }
 
 // AwaitRunning waits until every host has left a pause. Zero is no pause.

@@ -14,14 +14,13 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator/budget"
+	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/horizon"
 )
 
 const (
 	// engagePatience is how long a window may wait for the horizon to engage, before its own time begins to run.
 	engagePatience = 15 * time.Second
-	// blockPatience is how long a request waits for a silent host, which may be about to answer or to be set aside.
-	blockPatience = 3 * time.Second
 	// resumeTime is about how long the clock takes to regain its speed after a pause. Whoever caused the pause pays for that.
 	resumeTime = 250 * time.Millisecond
 	// settleTime is how long after a pause or a brake the clock's rate says nothing about readiness.
@@ -135,8 +134,11 @@ func (m *Machine) charge(during Sample, elapsed, lost time.Duration) {
 }
 
 func (m *Machine) chargeEach(users []string, kind budget.Kind, lost time.Duration) {
+	if lost <= 0 {
+		return
+	}
 	for _, user := range users {
-		m.budget.Charge(m.now, user, kind, max(lost, 0)/time.Duration(len(users)))
+		m.budget.Charge(m.now, user, kind, lost/time.Duration(len(users)))
 	}
 }
 
@@ -239,7 +241,7 @@ func (m *Machine) Missed(user string) (hadNone bool) {
 // IsHopeless reports whether a request should wait no longer for its window to be ready.
 func (m *Machine) IsHopeless(key Key) bool {
 	w := m.windows[key]
-	return !m.last.Engaged && (w == nil || w.patience <= 0 || m.now.Sub(m.unblocked) > blockPatience)
+	return !m.last.Engaged && (w == nil || w.patience <= 0 || m.now.Sub(m.unblocked) > clock.SilencePatience)
 }
 
 // Prepare opens a window for a stop that is still being set. Prepared must follow.

@@ -3,6 +3,7 @@ package waiting
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -37,5 +38,17 @@ func TestAHitInAnElectionIsASnapshotAndSpendsNothing(t *testing.T) {
 			rig.Must(r.Until(t.Context(), func(s api.Status) bool { return s.Clock.Engaged }))
 			r.wantStop(send(r.back+"/work", nil))
 		})
+	}
+}
+
+// Its connection stays open, as a destroyed host's does.
+func TestACommandDoesNotWaitLongForASilentHost(t *testing.T) {
+	t.Parallel()
+	r := relays{Fleet: rig.Start(t, fleettest.Config{Hosts: 2, Proxies: true})}
+	r.launch(r.Hosts[1], "back")
+	r.Network.Isolate(r.Hosts[1].Name)
+	began := time.Now()
+	if r.Admin.Refused("no answer from h2", "pause"); time.Since(began) > 20*time.Second {
+		t.Errorf("pause answered after %v", time.Since(began))
 	}
 }
