@@ -551,6 +551,11 @@ func (m *Machine) endHarmfulPause(e Endangered) {
 }
 
 func (m *Machine) evict(e Evict) {
+	for _, hit := range m.queue {
+		if e.Vanished && e.Match(hit.Holder) {
+			m.emit(LetGo{hit, e.Why, true})
+		}
+	}
 	m.dequeue(func(hit *Hit) bool { return e.Match(hit.Holder) })
 	if s := m.step; s != nil {
 		if s.held = s.held.without(e.Match); s.held.isUnclaimed() || e.Match(s.by) && !s.running {
