@@ -47,3 +47,8 @@ Waiting for the leader with only the fork was simpler, but then an outage of ove
 
 **A wrong guess:** that `lull send` should give up whenever `status` says that stops are off. Just after a window, a far host's clock is being aligned for a moment, and the first test's request was sent with no window.
 It now waits up to 15 s for that, and 3 s for a silent host.
+
+Tests on a busy machine showed two more gaps:
+
+- The proxy sent its request as soon as the coordinator was engaged, and so before a host 8 ms away had heard. A window is now ready once every host has acknowledged that.
+- Under a leader that hung, a stop's pause lapsed before its host gave up, and the thread went on with nothing copied. A host now copies and forks a stop that has had no answer for 250 ms.

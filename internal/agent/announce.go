@@ -56,7 +56,9 @@ func (a *hitService) stop(p *visit) (refusal string) {
 	p.settleDoubt(p.Context(), stopCertainty)
 	announced := p.record
 	announced.NoteDoubt()
+	answered := p.copyIfUnanswered()
 	ruling, err := uplink.Insist(p.Context(), &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: announced, At: p.At(), Origin: originOf(traced.Chain)})
+	answered()
 	switch {
 	case err == nil && ruling.Pause == 0:
 		if p.record.LetGo = ruling.LetGo; ruling.Rest > 0 {
@@ -71,8 +73,10 @@ func (a *hitService) stop(p *visit) (refusal string) {
 		p.missed = pause.ErrUnheard.Error()
 		return p.missed
 	case ruling.Keeps:
+		p.dropSpare()
 		a.listSnapshot(p)
 	default:
+		p.dropSpare()
 		whole := a.recordStop(p)
 		for a.list(p); !whole && p.Member.Traps.IsParked(p.Hit) && a.ctx.Err() == nil; {
 			notify.Sleep(a.ctx, recordAgain)

@@ -50,15 +50,16 @@ func (v *visit) missedNote() string {
 	return "it had no pause, because " + v.missed
 }
 
-// forkMissed forks the process of a missed hit that is about to be captured, because the coordinator is away or has refused its stop.
-// The capture is listed as usual, since it lasts however long the coordinator takes. If one answers while the fork lives, the hit becomes a snapshot.
-// Callers are in it only if that is at once.
-func (v *visit) forkMissed() {
-	a, limit := v.hits, v.intent.ParkLimit()
-	isRefused := v.missed != "" && !v.hadGlance && (v.Outcome == trap.Held || v.missed == pause.ErrUnheard.Error())
-	isHit := v.state.Outcome() == pass.Yes || v.state.Qualifies() && v.intent.HitCondition == ""
-	if !isRefused || !isHit || !v.Member.Traps.IsParked(v.Hit) || a.copies.IsSwamped() || !v.mayDelay(v.intent.SnapshotWait(), limit) ||
-		!a.missed.keep(int(v.Breakpoint), time.Now()) {
+// A spare is a fork of a hit's process that no coordinator has been told of. It becomes the hit's snapshot if the hit misses the fleet.
+type spare struct {
+	hostapi.Sighting
+	goroutine int64
+}
+
+// forkSpare does nothing if the pass has one, or if none can be made.
+func (v *visit) forkSpare() {
+	a := v.hits
+	if v.spare != nil || !v.Member.Traps.IsParked(v.Hit) || a.copies.IsSwamped() || !a.missed.mayKeep(int(v.Breakpoint), time.Now()) {
 		return
 	}
 	name := lend.ForAnyLeader + rand.Text()
@@ -66,12 +67,53 @@ func (v *visit) forkMissed() {
 	if err == nil {
 		_, err = a.copies.Glance(a.ctx, hostapi.DumpRequest{Start: v.At(), Name: name})
 	}
-	if err != nil { // it stays a capture
+	if err == nil {
+		surveyed, _ := lend.SurveyHit(v.Member, traced) // a plain build has no callers
+		v.spare = &spare{hostapi.Sighting{Name: name, At: v.At(), Surveyed: surveyed}, traced.Goroutine}
+	}
+}
+
+func (v *visit) dropSpare() {
+	if v.spare != nil {
+		_, _ = v.hits.copies.DropDump(v.hits.ctx, v.spare.Name) // it cannot fail
+		v.spare = nil
+	}
+}
+
+// copyIfUnanswered copies a stop's thread if the coordinator is slow to rule on it, since the thread goes on as soon as its pause lapses.
+// The caller must not touch the pass until answered has returned.
+func (v *visit) copyIfUnanswered() (answered func()) {
+	const patience = 250 * time.Millisecond // half of the shortest pause that nobody answers for
+	take := sync.OnceFunc(func() {
+		if m, err := v.Member.CopyHit(v.Hit, v.copyOptions()); err == nil {
+			v.part = v.hits.partOf(v.Member, m)
+		}
+		v.forkSpare()
+	})
+	timer := time.AfterFunc(patience, take)
+	return func() {
+		if !timer.Stop() {
+			take()
+		}
+	}
+}
+
+// keepMissed forks the process of a missed hit that is about to be captured, because the coordinator is away or has refused its stop.
+// The capture is listed as usual, since it lasts however long the coordinator takes. If one answers while the fork lives, the hit becomes a snapshot.
+// Callers are in it only if that is at once.
+func (v *visit) keepMissed() {
+	a, limit := v.hits, v.intent.ParkLimit()
+	isRefused := v.missed != "" && !v.hadGlance && (v.Outcome == trap.Held || v.missed == pause.ErrUnheard.Error())
+	isHit := v.state.Outcome() == pass.Yes || v.state.Qualifies() && v.intent.HitCondition == ""
+	if isRefused && isHit && v.mayDelay(v.intent.SnapshotWait(), limit) {
+		v.forkSpare()
+	}
+	if !isRefused || v.spare == nil || !a.missed.keep(int(v.Breakpoint), time.Now()) {
+		v.dropSpare()
 		return
 	}
-	surveyed, _ := lend.SurveyHit(v.Member, traced) // a plain build has no callers
-	sighting, hit := hostapi.Sighting{Name: name, At: v.At(), Surveyed: surveyed}, v.record.Hit
-	hit.Kind, hit.Goroutine, hit.Missed, hit.LetGo, hit.Note = api.HitSnapshot, traced.Goroutine, true, true, v.missedNote()
+	sighting, name, hit := v.spare.Sighting, v.spare.Name, v.record.Hit
+	hit.Kind, hit.Goroutine, hit.Missed, hit.LetGo, hit.Note = api.HitSnapshot, v.spare.goroutine, true, true, v.missedNote()
 	a.binaries.KeepSoon(v.Member.Local)
 	sighted := make(chan struct{})
 	go func() {

@@ -64,6 +64,7 @@ type visit struct {
 
 	glance      *glance // nil unless it may yet be a snapshot with no pause
 	whyNoGlance string
+	spare       *spare // see copyIfUnanswered
 	hadGlance   bool
 	missed      string                // why it cannot stop the fleet, if it should
 	series      *checkpoint.Beginning // nil unless its request has been marked for checkpoints
@@ -174,7 +175,7 @@ func (v *visit) run() {
 			if v.Outcome == trap.Held {
 				a.pauses.Withdraw(v.At())
 			}
-			v.forkMissed()
+			v.keepMissed()
 			a.capture(v)
 		case pass.Ask:
 			v.ask()

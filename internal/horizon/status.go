@@ -30,6 +30,8 @@ type Status struct {
 	Phase   Phase
 	Epoch   uint64
 	Engaged bool // hits may stop the fleet; also true while it is paused
+	// IsKnown says that every host has heard that it is Engaged. It changes with no new Version.
+	IsKnown bool
 	Paused  bool
 	Pause   uint32 // the latest pause; they count from 1 in each session, or on from those of a horizon that it has inherited
 	// Confirmed means that every host is frozen or, if not Paused, running again.
@@ -77,6 +79,7 @@ func (c *Coordinator) Status() Status {
 			s.Brake = c.slowedBy()
 		}
 	}
+	s.IsKnown = c.phase == Paused || c.phase == Engaged && c.view.echo >= c.entered
 	if c.phase == Engaged {
 		s.Rate = c.grant.Rate // not 0 for the instant that it waits at the ceiling
 	}

@@ -231,11 +231,11 @@ func (m *Machine) Left(user string) time.Duration {
 
 // Missed opens a window for a user whose hit could not stop the fleet, and reports whether they had none.
 func (m *Machine) Missed(user string) (hadNone bool) {
-	if m.Left(user) > 0 {
-		return false
+	hadNone = m.windowsOf(user) == 0
+	if m.Left(user) == 0 {
+		m.Open(Key{User: user}, api.WindowLength)
 	}
-	m.Open(Key{User: user}, api.WindowLength)
-	return true
+	return hadNone
 }
 
 // IsHopeless reports whether a request should wait no longer for its window to be ready.
@@ -301,4 +301,13 @@ func (m *Machine) Readiness() api.Readiness {
 	}
 	r.Always = slices.ContainsFunc(m.Served(), func(s Stop) bool { return s.IsAlways })
 	return r
+}
+
+func (m *Machine) windowsOf(user string) (count int) {
+	for key := range m.windows {
+		if key.User == user {
+			count++
+		}
+	}
+	return count
 }

@@ -226,11 +226,15 @@ func (s *Service) Ready(ctx context.Context, request api.ReadyRequest) (reply ap
 		if reply, err = s.lease(key); err != nil || reply.Awaits == "" || request.Renew {
 			return reply, err
 		}
+		poll := api.LeasePeriod / 4
+		if status := s.clock.Status(); status.Engaged && !status.Paused {
+			poll = max(status.Round/4, time.Millisecond)
+		}
 		select {
 		case <-ctx.Done():
 			return reply, nil
 		case <-changed:
-		case <-time.After(api.LeasePeriod / 4): // a hold may end with no change of the clock
+		case <-time.After(poll): // a hold may end, or the last host hear, with no change of the clock
 		}
 	}
 }
@@ -242,7 +246,7 @@ func (s *Service) lease(key Key) (reply api.ReadyReply, err error) {
 		if reply.NoStops = i < 0; reply.NoStops {
 			return
 		}
-		if m.windows[key] == nil && m.leasesOf(key.User) >= mostLeases {
+		if m.windows[key] == nil && m.windowsOf(key.User) >= mostLeases {
 			err = rpc.Errorf(rpc.Conflict, "you have %d windows open, which is the limit", mostLeases)
 			return
 		}
@@ -255,18 +259,9 @@ func (s *Service) lease(key Key) (reply api.ReadyReply, err error) {
 			reply.Awaits = other + " has the fleet"
 		case m.IsHopeless(key):
 			reply.Refusal = "stops are off: " + s.clock.StopsOff(m.last.Status)
-		default:
-			reply.Awaits = s.clock.StopsOff(m.last.Status)
+		case !m.last.IsKnown:
+			reply.Awaits = cmp.Or(s.clock.StopsOff(m.last.Status), "some host has yet to hear that the fleet is ready")
 		}
 	})
 	return reply, err
-}
-
-func (m *Machine) leasesOf(user string) (count int) {
-	for key := range m.windows {
-		if key.User == user {
-			count++
-		}
-	}
-	return count
 }
