@@ -2,6 +2,7 @@ package waiting
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -10,19 +11,24 @@ import (
 	"lull.example/lull/internal/fleettest"
 )
 
-// A leader that is killed is missed at once. One that hangs is asked for the stop, and its host stands still until it gives up.
+// A leader that is killed is missed at once. One that hangs is asked for the stop, and with no other to take over, that pause lapses.
 func TestAHitInAnElectionIsASnapshotAndSpendsNothing(t *testing.T) {
-	for name, lose := range map[string]func(*testing.T, *fleettest.Daemon){
-		"killed": func(_ *testing.T, leader *fleettest.Daemon) { leader.Crash() },
-		"hung":   func(t *testing.T, leader *fleettest.Daemon) { rig.Halt(t, leader.Pid); t.Cleanup(leader.Crash) },
-	} {
+	for name, coordinators := range map[string]int{"killed": 3, "hung": 3, "hung alone": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := relays{Fleet: rig.Start(t, fleettest.Config{Hosts: 1, Coordinators: 3})}
+			r := relays{Fleet: rig.Start(t, fleettest.Config{Hosts: 1, Coordinators: coordinators})}
 			r.ada, r.back = r.Invite("ada", api.RoleDebug), r.launch(r.Hosts[0], "back")
 			r.ada.Do("break", "back", "main.work", "--times", "1")
-			lose(t, rig.Must(r.Leader(t.Context())))
-			r.wantDone(send(r.back+"/work", nil))
+			leader := rig.Must(r.Leader(t.Context()))
+			if name == "killed" {
+				leader.Crash()
+			} else {
+				rig.Halt(t, leader.Pid)
+				t.Cleanup(leader.Crash)
+			}
+			if r.wantDone(send(r.back+"/work", nil)); coordinators == 1 {
+				rig.Check(t, leader.Signal(syscall.SIGCONT))
+			}
 			var hit api.Hit
 			rig.Until(t, "the hit is a snapshot", func() bool {
 				list, _ := fleettest.Ask[api.HitList](t.Context(), r.ada.Client, "hits") // it fails until there is a leader
