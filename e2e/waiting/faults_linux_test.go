@@ -30,6 +30,7 @@ func TestAHitInAnElectionIsASnapshotAndSpendsNothing(t *testing.T) {
 				rig.Check(t, leader.Signal(syscall.SIGCONT))
 			}
 			var hit api.Hit
+			defer func() { t.Logf("the hit is %+v", hit) }()
 			rig.Until(t, "the hit is a snapshot", func() bool {
 				list, _ := fleettest.Ask[api.HitList](t.Context(), r.ada.Client, "hits") // it fails until there is a leader
 				if len(list.Hits) > 0 {
@@ -38,7 +39,7 @@ func TestAHitInAnElectionIsASnapshotAndSpendsNothing(t *testing.T) {
 				return hit.Kind == api.HitSnapshot && hit.Kept
 			})
 			if !hit.Missed || !hit.LetGo || !strings.Contains(hit.Note, "did not stop the fleet") {
-				t.Errorf("the hit is %+v", hit)
+				t.Error("the hit does not say that it missed the fleet")
 			}
 			r.ada.Do("next", "--hit", hit.ID)
 			rig.Must(r.Until(t.Context(), func(s api.Status) bool { return s.Clock.Engaged }))

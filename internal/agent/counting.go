@@ -34,6 +34,7 @@ func (v *visit) count() {
 	switch {
 	case v.state.Holds():
 		defer v.glance.startSoon(true)()
+		defer v.copyIfUnanswered()()
 		if v.countWithin(v.verdictContext(), v.verdictContext()); !v.state.Holds() {
 			v.miss(v.state.Refusal())
 		}

@@ -80,10 +80,13 @@ func (v *visit) dropSpare() {
 	}
 }
 
-// copyIfUnanswered copies a stop's thread if the coordinator is slow to rule on it, since the thread goes on as soon as its pause lapses.
-// The caller must not touch the pass until answered has returned.
+// copyIfUnanswered copies a stop's thread if the coordinator is slow to count it or to rule on it, since the thread goes on as soon as its hold lapses.
+// The caller must not touch the pass's copies until answered has returned.
 func (v *visit) copyIfUnanswered() (answered func()) {
 	const patience = 250 * time.Millisecond // half of the shortest pause that nobody answers for
+	if v.Outcome != trap.Held || v.glance != nil {
+		return func() {}
+	}
 	take := sync.OnceFunc(func() {
 		if m, err := v.Member.CopyHit(v.Hit, v.copyOptions()); err == nil {
 			v.part = v.hits.partOf(v.Member, m)
@@ -108,12 +111,13 @@ func (v *visit) keepMissed() {
 	if isRefused && isHit && v.mayDelay(v.intent.SnapshotWait(), limit) {
 		v.forkSpare()
 	}
-	if !isRefused || v.spare == nil || !a.missed.keep(int(v.Breakpoint), time.Now()) {
+	if !isRefused || !isHit || v.spare == nil || !a.missed.keep(int(v.Breakpoint), time.Now()) {
 		v.dropSpare()
 		return
 	}
 	sighting, name, hit := v.spare.Sighting, v.spare.Name, v.record.Hit
 	hit.Kind, hit.Goroutine, hit.Missed, hit.LetGo, hit.Note = api.HitSnapshot, v.spare.goroutine, true, true, v.missedNote()
+	v.spare = nil
 	a.binaries.KeepSoon(v.Member.Local)
 	sighted := make(chan struct{})
 	go func() {

@@ -415,6 +415,7 @@ func (v *visit) dismiss() {
 
 // endUnlisted is dismiss for a pass that keeps its place.
 func (v *visit) endUnlisted() {
+	v.dropSpare()
 	v.Release()
 	v.endCountTurn()
 	v.asking.Skip()
