@@ -17,7 +17,7 @@ func TestPassesThatLeaveWithTheirHostAreListedOnce(t *testing.T) {
 	const passes = 3
 	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
 	member, address := c.launch(c.Hosts[0], "counter-1", counterProgram())
-	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	c.Admin.Do("break", "counter", "main.serve", "--log", rig.SlowString("word"))
 	c.Coordinator.Crash()
 	for range passes {
 		<-sendTo(address+"/", "kept", "")

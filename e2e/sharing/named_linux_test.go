@@ -69,7 +69,7 @@ func TestTheFirstListAfterAnOutageNamesAHostWhosePassesWaitForAReader(t *testing
 		return reader
 	}
 	reader := startReader()
-	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	c.Admin.Do("break", "counter", "main.serve", "--log", rig.SlowString("word"))
 	fleettest.Stop(reader)
 	<-c.send(0, "word", "")
 	const note = "passes on host h1 wait for a reader"

@@ -27,7 +27,7 @@ func batchOf(process, first int, breakpoints []int) (whole Record, each []Record
 		n := first + place
 		record, hit, head := unreadHit(process, breakpoint, n), BlockHit{Place: place, Number: uint64(n)}, Head{Note: "not read: too many"}
 		if hit.Time = record.Time.UnixNano(); breakpoint != 1 {
-			head, hit.Values = Head{Format: numberFormat}, binary.LittleEndian.AppendUint64(append([]byte{7}, make([]byte, 7)...), uint64(n))
+			head, hit.Values = Head{Format: numberFormat}, binary.LittleEndian.AppendUint64(append([]byte{7}, make([]byte, 8)...), uint64(n))
 			record.Kind, record.Skipped, record.Note, record.Message, record.Goroutine = api.HitLog, false, "", fmt.Sprint("pass ", n), 7
 			hit.Trace = token.TraceID{0, uint64(n % 3)}
 			record.Trace = hit.Trace.String()

@@ -23,7 +23,7 @@ type Format struct {
 type Part struct {
 	Text   string `json:"text,omitempty"`
 	Source string `json:"source,omitempty"`
-	// A value that has Failures takes a word first. If that is not zero, it numbers one of the Failures from 1, which is then the whole value.
+	// A value takes a byte first. If that is not zero, it numbers one of the Failures from 1, which is then the whole value.
 	Failures []string `json:"failures,omitempty"`
 	Value    []Piece  `json:"value,omitempty"`
 	// Width, unless it is zero, is where the value is cut.
@@ -44,8 +44,8 @@ const (
 	Address              // a word
 	Duration             // a word
 	Time                 // the wall and ext of a time.Time, and its zone's offset in seconds
-	String               // a length, and up to Limit bytes
-	Choice               // a word, and then the one of the Cases that it numbers
+	String               // a length, and up to Limit bytes, which follow its Text inside the quotes
+	Choice               // a byte, and then the one of the Cases that it numbers
 	List                 // a length, and then the first of the Cases up to Limit times
 	Bytes                // as String; if they are not text, they are written as a List of numbers
 )
@@ -87,11 +87,7 @@ func (f *Format) Write(note []byte) (m Message, goroutine int64, err error) {
 		if m.AddText(part.Text); part.Source == "" {
 			continue
 		}
-		var failure uint64
-		if len(part.Failures) > 0 {
-			failure = w.word()
-		}
-		if failure > uint64(len(part.Failures)) {
+		if failure := w.byte(); failure > uint64(len(part.Failures)) {
 			w.isDamaged = true
 		} else if failure > 0 {
 			m.AddValue(part.Source, part.Failures[failure-1], false)
@@ -124,13 +120,20 @@ func (w *writer) word() uint64 {
 	return 0
 }
 
+func (w *writer) byte() uint64 {
+	if data := w.take(1); data != nil {
+		return uint64(data[0])
+	}
+	return 0
+}
+
 func (w *writer) take(size uint64) []byte {
-	if size > uint64(len(w.note))&^(wordBytes-1) {
+	if size > uint64(len(w.note)) {
 		w.isDamaged = true
 		return nil
 	}
 	data := w.note[:size:size]
-	w.note = w.note[(size+wordBytes-1)&^(wordBytes-1):]
+	w.note = w.note[size:]
 	return data
 }
 
@@ -157,7 +160,7 @@ func (w *writer) pieces(pieces []Piece) {
 		case String, Bytes:
 			w.quoted(p)
 		case Choice:
-			w.choice(p, w.word())
+			w.choice(p, w.byte())
 		case List:
 			length := w.word()
 			w.list(min(length, uint64(min(p.Limit, ShortList))), length, func(int) { w.choice(p, 0) })
@@ -178,7 +181,7 @@ func (w *writer) quoted(p *Piece) {
 	data := w.take(min(length, uint64(p.Limit)))
 	text, rest := Start(data, int64(length))
 	if p.Kind == String || IsText(text) {
-		w.text = strconv.AppendQuote(w.text, string(text)+rest)
+		w.text = strconv.AppendQuote(w.text, p.Text+string(text)+rest)
 		return
 	}
 	w.list(uint64(min(len(data), ShortList)), length, func(i int) { w.text = strconv.AppendUint(w.text, uint64(data[i]), 10) })

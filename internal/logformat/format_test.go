@@ -6,9 +6,14 @@ import (
 	"testing"
 )
 
-func words(all ...uint64) (note []byte) {
-	for _, word := range all {
-		note = binary.LittleEndian.AppendUint64(note, word)
+// noteOf makes a word of each int, and takes each string as it is.
+func noteOf(parts ...any) (note []byte) {
+	for _, part := range parts {
+		if text, isText := part.(string); isText {
+			note = append(note, text...)
+		} else {
+			note = binary.LittleEndian.AppendUint64(note, uint64(part.(int)))
+		}
 	}
 	return note
 }
@@ -19,14 +24,14 @@ var sample = Format{Parts: []Part{
 }}
 
 func TestANoteIsWrittenOnlyIfItFitsItsFormat(t *testing.T) {
-	whole := words(9, 0, 6, 'a'|'b'<<8|'c'<<16|'d'<<24, 3, 1<<64-1, 2)
+	whole := noteOf(9, "\x00", 6, "abcd", "\x00", 3, -1, 2)
 	if m, goroutine, err := sample.Write(whole); m.Text() != "for abcd...+2 more: [-1,2,...+1 more]" || goroutine != 9 || err != nil {
 		t.Errorf("got %q of goroutine %d: %v", m.Text(), goroutine, err)
 	}
-	if m, _, err := sample.Write(words(9, 1, 0)); m.Text() != "for (nil): []" || err != nil {
+	if m, _, err := sample.Write(noteOf(9, "\x01", "\x00", 0)); m.Text() != "for (nil): []" || err != nil {
 		t.Errorf("got %q: %v", m.Text(), err)
 	}
-	for _, note := range [][]byte{nil, whole[:len(whole)-8], whole[:len(whole)-1], append(whole, words(0)...), words(9, 2, 0, 0)} {
+	for _, note := range [][]byte{nil, whole[:len(whole)-8], whole[:len(whole)-1], append(whole, 0), noteOf(9, "\x02", 0, "\x00", 0)} {
 		if m, _, err := sample.Write(note); !errors.Is(err, ErrDamaged) || m.Text() != "" {
 			t.Errorf("%v gives %q: %v", note, m.Text(), err)
 		}
@@ -35,8 +40,8 @@ func TestANoteIsWrittenOnlyIfItFitsItsFormat(t *testing.T) {
 
 // A service can write over both its formats and its notes.
 func FuzzWrite(f *testing.F) {
-	f.Add(sample.Encode(), words(9, 0, 1, 'a', 1, 5))
-	f.Add(`{"parts":[{"source":"x","width":3,"value":[{"k":7},{"k":11,"n":-1},{"k":9,"cases":[[{"k":6}]]}]}]}`, words(1, 1, 2, 3, 1, 0, 0, 5))
+	f.Add(sample.Encode(), noteOf(9, "\x00", 1, "a\x00", 1, 5))
+	f.Add(`{"parts":[{"source":"x","width":3,"value":[{"k":7},{"k":11,"n":-1},{"k":9,"cases":[[{"k":6}]]}]}]}`, noteOf(1, "\x00", 1, 2, 3, 1, "a\x00", 5))
 	f.Fuzz(func(t *testing.T, encoded string, note []byte) {
 		format, err := Parse(encoded)
 		if err != nil {

@@ -54,8 +54,11 @@ func (n *noter) around(test *cond.Expr) *cond.Expr {
 func (n *noter) note() *cond.Expr {
 	const unknown = 1
 	untraced := cond.NoteWord(cond.Const(uint64(n.format)))
+	verdict := func(lacks *cond.Expr) *cond.Expr {
+		return cond.If(lacks, cond.Const(verdictSpareNote), cond.Const(verdictNoted))
+	}
 	if !n.isWoven {
-		return cond.InOrder(untraced, n.place.Message.Code, cond.Const(verdictNoted))
+		return verdict(cond.InOrder(untraced, n.place.Message.Code))
 	}
 	var in abi.LullTracedInbound
 	hasTraces := wordAt(cond.Global(n.woven.Core), int64(unsafe.Offsetof(abi.LullCore{}.Traces)))
@@ -64,8 +67,7 @@ func (n *noter) note() *cond.Expr {
 		isTraced := cond.And(cond.Less(cond.Const(unknown), request, false), cond.BitAnd(word(unsafe.Offsetof(in.Request.ID)), cond.Const(abi.LullTraced)))
 		traced := cond.InOrder(cond.NoteWord(cond.Const(uint64(n.format)|hasTraceBit)),
 			cond.NoteWord(word(unsafe.Offsetof(in.Trace))), cond.NoteWord(word(unsafe.Offsetof(in.Trace)+wordBytes)))
-		verdict := cond.If(cond.Equal(request, cond.Const(unknown)), cond.Const(verdictSpareNote), cond.Const(verdictNoted))
-		return cond.InOrder(cond.If(isTraced, traced, untraced), n.place.Message.Code, verdict)
+		return verdict(cond.InOrder(cond.If(isTraced, traced, untraced), n.place.Message.Code, cond.Equal(request, cond.Const(unknown))))
 	})
 }
 

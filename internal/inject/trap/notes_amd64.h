@@ -11,6 +11,8 @@ keepNote:
 	MOVQ CX, AX
 	SHLQ $const_noteSizeAt, AX
 	MOVQ AX, frame_noteHead(BP)
+	ADDL $7, CX
+	ANDL $~7, CX
 	MOVL $const_noteRingBytes, R11
 	CMPB trigger_backlog(R14), $const_lightBacklog
 	JLS  claimNote

@@ -27,8 +27,8 @@ const (
 	// notesPerPass is how many traps count as one in Passes, if all that they did was take notes.
 	notesPerPass = 4 //nolint:unused // the stub uses it
 
-	// A condition that is true has one of these bits if it has made a note. A spare note has no trace id, though a copy
-	// of the thread might show one. It is used only if the thread may not park.
+	// A condition that is true has one of these bits if it has made a note. A spare note lacks a value or
+	// a trace id that a copy of the thread might show. It is used only if the thread may not park.
 	verdictNoted, verdictSpareNote = 2, 4
 )
 
@@ -153,7 +153,7 @@ func (m *mapping) freeNotes() {
 		if size == 0 || seq == 0 || seq > acked {
 			break
 		}
-		done += size
+		done += uint64(roundUp(uint32(size), wordBytes))
 	}
 	r.done = done
 	for freed, end := r.freed.Load(), done&^(pageBytes-1); freed < end && end-freed <= noteRingBytes; {

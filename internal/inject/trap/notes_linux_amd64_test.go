@@ -37,7 +37,7 @@ func (x *target) checkNotes(texts int) (noted, others int) {
 			continue
 		}
 		n := binary.LittleEndian.Uint64(note.Values)
-		part := append([]byte(text[:n%uint64(len(text))]), make([]byte, -(n%uint64(len(text)))&7)...)
+		part := []byte(text[:n%uint64(len(text))])
 		if noted++; hit.Outcome != Recorded || x.Format(note.Format) != fmt.Sprint("format ", hit.Breakpoint) || !bytes.Equal(note.Values[8:], bytes.Repeat(part, texts)) {
 			x.t.Fatalf("%+v has the note %q", hit, note.Values)
 		}
@@ -82,9 +82,9 @@ func TestAPassIsAnOrdinaryHitIfItsNoteHasNoRoom(t *testing.T) {
 	if noted, others := x.checkNotes(texts); noted < noteRingBytes/cond.MaxNoteBytes || others == 0 || noted+others != passes+2*lightBacklog {
 		t.Errorf("with a full ring, %d hits have notes, and %d have none", noted, others)
 	}
-	x.armNotes(1, 2*texts) // only a text of up to 24 bytes fits
+	x.armNotes(1, 2*texts) // only a text of up to 25 bytes fits
 	x.ask("time", len(text))
-	if noted, others := x.checkNotes(2 * texts); noted != 25 || others != len(text)-25 {
+	if noted, others := x.checkNotes(2 * texts); noted != 26 || others != len(text)-26 {
 		t.Errorf("%d hits have notes, and %d have none", noted, others)
 	}
 }

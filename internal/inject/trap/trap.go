@@ -163,6 +163,7 @@ type Place struct {
 // A Message is a logpoint's, compiled for one place.
 type Message struct {
 	// Code notes its values: see cond.NoteWord. If that fails, the thread parks.
+	// It also parks, if it may, when the code's value is not zero. That says that the note leaves out some value.
 	Code *cond.Expr
 	// Format says how to write those values. The process only keeps it.
 	Format string

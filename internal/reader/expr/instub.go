@@ -100,7 +100,7 @@ type NilPointer struct {
 var errGeneric = errors.New("its type is known only at each call of the generic function")
 
 // InStub compiles an expression, and then a use of its value. The scope has no Image.
-func (s *Scope) InStub(source string, use func(v StubValue, hasNilPointers bool) *cond.Expr) (compiled InStub, _ error) {
+func (s *Scope) InStub(source string, use func(StubValue) *cond.Expr) (compiled InStub, _ error) {
 	e, err := s.Check(source)
 	if err != nil {
 		return compiled, err
@@ -130,7 +130,7 @@ func (s *Scope) InStub(source string, use func(v StubValue, hasNilPointers bool)
 	}
 	compiled.Code = e.avoiding(c.with(e.root, func(x operand) *cond.Expr {
 		x.typ = e.Type
-		return use(c.stubValue(x), len(compiled.NilPointers) > 0)
+		return use(c.stubValue(x))
 	}), avoided)
 	if c.undecided || c.leftOut {
 		c.err = cmp.Or(c.err, ErrNotInStub)

@@ -49,7 +49,7 @@ func (p *Process) Log(hit trap.Hit, message string) (logged logformat.Message, _
 // compileMessage returns what lets the stub read a message, so that its text is as Log would have it. The scope has no process.
 func (s *scope) compileMessage(parts []expr.Part) (_ *trap.Message, err error) {
 	defer recoverInto(&err) // the slow path is still there
-	id, err := s.typed().InStub("runtime.curg.goid", func(v expr.StubValue, _ bool) *cond.Expr { return cond.NoteWord(v.Bits()) })
+	id, err := s.typed().InStub("runtime.curg.goid", func(v expr.StubValue) *cond.Expr { return cond.NoteWord(v.Bits()) })
 	if err != nil {
 		return nil, err
 	}
@@ -76,23 +76,23 @@ func (s *scope) compileMessage(parts []expr.Part) (_ *trap.Message, err error) {
 	return &trap.Message{Code: code, Format: format.Encode()}, nil
 }
 
-var errMayBeFreed = errors.New("its function is done with it, so its memory may have been freed")
+var (
+	errMayBeFreed = errors.New("its function is done with it, so its memory may have been freed")
+	errNotCopied  = errors.New("it needs a copy of its thread, and hits came too fast for that")
+)
 
-// compileValue returns the code for a part's expression, and fills in the rest of the part.
+// compileValue returns the code for a part's expression, and fills in the rest of the part. The code's value is 1 if only a reader could tell the value.
 func (s *scope) compileValue(part *logformat.Part) (*cond.Expr, error) {
 	var errValue error
 	source := strings.TrimSpace(part.Source)
-	compiled, err := s.typed().InStub(source, func(v expr.StubValue, followsPointers bool) *cond.Expr {
+	compiled, err := s.typed().InStub(source, func(v expr.StubValue) *cond.Expr {
 		var noted values.Noted
 		noted, errValue = values.Note(v, messageLimits.Nest)
 		if basic, isBasic := v.Type.Underlying().(*types.Basic); !isBasic || basic.Info()&types.IsString == 0 {
 			part.Width = messageLimits.Width
 		}
 		part.Value = noted.Pieces
-		if followsPointers {
-			return cond.InOrder(cond.NoteWord(cond.Const(0)), noted.Code)
-		}
-		return noted.Code
+		return cond.InOrder(cond.NoteByte(cond.Const(0)), noted.Code)
 	})
 	if err != nil {
 		return nil, err
@@ -103,20 +103,20 @@ func (s *scope) compileValue(part *logformat.Part) (*cond.Expr, error) {
 	if compiled.Inferred && s.loopParent != "" { // the frames around the loop's body may know better
 		return nil, expr.ErrNotInStub
 	}
-	code := compiled.Code
-	if part.Inferred = compiled.Inferred; len(compiled.NilPointers) > 0 {
-		failure := cond.Fail(cond.BadAddress)
-		part.Failures = make([]string, len(compiled.NilPointers))
-		for i, pointer := range slices.Backward(compiled.NilPointers) {
-			part.Failures[i] = values.Unavailable(pointer.Err)
-			failure = cond.If(pointer.IsNil, cond.NoteWord(cond.Const(uint64(i+1))), failure)
-		}
-		code = cond.Try(code, failure)
+	code, fail := compiled.Code, func(why error) *cond.Expr {
+		part.Failures = append(part.Failures, values.Unavailable(why))
+		return cond.NoteByte(cond.Const(uint64(len(part.Failures))))
 	}
+	leftOut := cond.InOrder(fail(errNotCopied), cond.Const(1))
+	failure := leftOut
+	for _, pointer := range slices.Backward(compiled.NilPointers) {
+		failure = cond.If(pointer.IsNil, fail(pointer.Err), failure)
+	}
+	code, part.Inferred = cond.TryNoting(code, failure), compiled.Inferred
 	if mayBeFreed := s.mayBeFreedCode(source); mayBeFreed == alwaysMayBeFreed {
 		return nil, errMayBeFreed
 	} else if mayBeFreed != nil {
-		code = cond.If(mayBeFreed, cond.Fail(cond.MayBeFreed), code)
+		code = cond.If(mayBeFreed, leftOut, code)
 	}
 	return code, nil
 }

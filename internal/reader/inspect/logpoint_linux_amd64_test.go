@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -115,6 +116,31 @@ func TestTheStubWritesMessagesAsAReaderDoes(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAValueThatTheStubCannotReadIsLeftOutIfItsThreadMayNotPark(t *testing.T) {
+	t.Parallel()
+	x := logpoints{startWritten(t, "logged", "default"), map[uint32]string{}}
+	x.armLog(markIn("logged", "stop"), "{n} {s.any} {s.numbers[3]} {o}")
+	x.traps.Postpone(x.ids, 0, math.MaxInt64/2)
+	x.run(4)
+	note, _ := x.traps.AppendNote(nil, x.traps.Hits(0)[0])
+	got, _, _ := must.Get(logformat.Parse(x.traps.Format(note.Format))).Write(note.Values)
+	equal(t, "the message", got.Text(), fmt.Sprintf("0 (unavailable: %v) (unavailable: %[1]v) *main.order nil", errNotCopied))
+}
+
+func TestTheStubReadsGRPCsErrorsAndTimesInZones(t *testing.T) {
+	t.Parallel()
+	x, at := logpoints{startCalls(t, "own", pie, true), map[uint32]string{}}, ownMark("names.go", "names")
+	x.arm(trap.Stop, at, "")
+	for i := range 18 {
+		equal(t, "why it is slow", x.armLog(at, fmt.Sprintf("{moments[%d]}", i))+x.armLog(at, fmt.Sprintf("{failures[%d]}", i)), "")
+	}
+	x.send("names")
+	stop, _ := x.nextUntilExit()
+	if read, _ := x.compare(stop); !slices.Contains(read, "{failures[4]}") || !slices.Contains(read, "{moments[17]}") {
+		t.Errorf("the stub has read only %q", read)
 	}
 }
 

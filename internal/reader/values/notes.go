@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"go/types"
 	"slices"
+	"strings"
 
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/logformat"
@@ -75,7 +76,7 @@ func choose(options ...option) Noted {
 	choice, code := logformat.Piece{Kind: logformat.Choice, Cases: make([][]logformat.Piece, len(options))}, cond.Fail(cond.WrongType)
 	for i, o := range slices.Backward(options) {
 		choice.Cases[i] = o.Pieces
-		if chosen := cond.InOrder(cond.NoteWord(cond.Const(uint64(i))), o.code()); o.test == nil {
+		if chosen := cond.InOrder(cond.NoteByte(cond.Const(uint64(i))), o.code()); o.test == nil {
 			code = chosen
 		} else {
 			code = cond.If(o.test, chosen, code)
@@ -203,7 +204,7 @@ func (n *noting) pointer(v expr.StubValue, typ *types.Pointer, nest int, typed b
 // plainErrors name the field that has all of an error's message, by the type that the error points to.
 var plainErrors = [][2]string{{"errors.errorString", "s"}, {"fmt.wrapError", "msg"}, {"fmt.wrapErrors", "msg"}}
 
-// dynamic knows the errors of errors.New, fmt.Errorf and contexts, and the basic values that an any may hold.
+// dynamic knows the errors of errors.New, fmt.Errorf, contexts and gRPC, and the basic values that an any may hold.
 func (n *noting) dynamic(v expr.StubValue, typ *types.Interface, nest int, typed bool) Noted {
 	options := []option{{cond.Not(v.Word(0)), join(label(v, typed), text("nil"))}}
 	add := func(held types.Type, show func(expr.StubValue) Noted) {
@@ -220,6 +221,7 @@ func (n *noting) dynamic(v expr.StubValue, typ *types.Interface, nest int, typed
 				return noteText(inner.Member(known[1]), logformat.String, MessageWidth)
 			})
 		}
+		add(v.Lookup("*google.golang.org/grpc/internal/status.Error"), noteStatus)
 		add(v.Lookup("context.deadlineExceededError"), func(expr.StubValue) Noted { return text(`"context deadline exceeded"`) })
 	case !expr.HasMethods(typ) && !expr.HasMethods(v.Type):
 		for _, kind := range []types.BasicKind{types.String, types.Int, types.Int64, types.Uint64, types.Float64, types.Bool} {
@@ -229,6 +231,23 @@ func (n *noting) dynamic(v expr.StubValue, typ *types.Interface, nest int, typed
 		return n.refuse(v)
 	}
 	return choose(options...)
+}
+
+// statusCodes are gRPC's, by their numbers.
+var statusCodes = strings.Fields(`OK Canceled Unknown InvalidArgument DeadlineExceeded NotFound AlreadyExists PermissionDenied ResourceExhausted
+	FailedPrecondition Aborted OutOfRange Unimplemented Internal Unavailable DataLoss Unauthenticated`)
+
+// noteStatus takes a *status.Error of gRPC.
+func noteStatus(v expr.StubValue) Noted {
+	status, choice := v.Member("s").Member("s"), logformat.Piece{Kind: logformat.Choice}
+	message := noteText(status.Member("Message"), logformat.String, MessageWidth)
+	for _, name := range statusCodes {
+		text := message.Pieces[0]
+		text.Text = "rpc error: code = " + name + " desc = " // the line is cut before the limit of its text matters
+		choice.Cases = append(choice.Cases, []logformat.Piece{text})
+	}
+	code := cond.NoteByte(cond.Index(status.Member("Code").Bits(), cond.Const(uint64(len(statusCodes)))))
+	return Noted{cond.InOrder(code, message.Code), []logformat.Piece{choice}}
 }
 
 func (n *noting) structure(v expr.StubValue, typ *types.Struct, nest int, typed bool) Noted {

@@ -83,10 +83,8 @@ func (v *evaluation) eval(e *Expr) (uint64, error) {
 		return 0, NilPointer
 	case e.op == OpLoad:
 		return v.read(in[0], e.arg)
-	case e.op == OpNoteWord:
-		return v.noteWord(in[0])
-	case e.op == OpNoteBytes:
-		return v.noteBytes(in[0], in[1])
+	case e.op.notes():
+		return v.note(e, in)
 	case e.op == OpCompare:
 		return v.compare(in[0], in[1], in[2], in[3])
 	case e.op == OpContains:

@@ -24,7 +24,7 @@ type Expr struct {
 }
 
 func node(op Op, arg uint64, in ...*Expr) *Expr {
-	e := &Expr{op: op, arg: arg, in: in, notes: op == OpNoteWord || op == OpNoteBytes}
+	e := &Expr{op: op, arg: arg, in: in, notes: op.notes()}
 	if op == OpLet || op == OpFind || op == opFollow {
 		e.names = arg
 	}

@@ -62,7 +62,7 @@ func (e *Expr) isSound() bool {
 
 // parse returns nil if data does not begin with an expression.
 func parse(data []byte, nesting int) (*Expr, []byte) {
-	if len(data) == 0 || Op(data[0]) == OpEnd || Op(data[0]) >= OpJump && Op(data[0]) != OpNoteWord && Op(data[0]) != OpNoteBytes || nesting > maxNesting {
+	if len(data) == 0 || Op(data[0]) == OpEnd || Op(data[0]) >= OpJump && !Op(data[0]).notes() || nesting > maxNesting {
 		return nil, nil
 	}
 	op := Op(data[0])
