@@ -63,6 +63,7 @@ func (a *Armer) Apply(ctx context.Context, request hostapi.ApplyRequest) (*hosta
 	old, before := a.config.Orders.Get(), a.delivered
 	orders := *old
 	if request.Version > a.version { // a call that was given up on may arrive late
+		a.judgeBeforeChange(ctx, request.Intents, old.Intents)
 		added := addedBy(request.Intents, before)
 		defer a.config.Host.Prepare(request, added)()
 		orders.Revocations, orders.Changed, orders.Commit = request.Revocations, request.Changed, request.Commit
@@ -92,6 +93,24 @@ func (a *Armer) Apply(ctx context.Context, request hostapi.ApplyRequest) (*hosta
 		return nil, nil
 	}
 	return new(a.Inventory()), nil
+}
+
+// judgeBeforeChange has the passes so far judged by the hit counts that they came under, if a patch changes some.
+// A thread that did not park has left its pass in the ring.
+func (a *Armer) judgeBeforeChange(ctx context.Context, patch *hostapi.Patch[hostapi.Intent], before hostapi.Registry[hostapi.Intent]) {
+	if patch == nil {
+		return
+	}
+	changes := func(id int) bool {
+		was, stood := before.ByID[id]
+		now, stands := patch.Changed.ByID[id]
+		return stood && stands && now.HitCondition != was.HitCondition && !was.Stops() && !was.Keeps()
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Keys(patch.Changed.ByID)), changes) {
+		ctx, cancel := context.WithTimeout(ctx, FlushPatience/2)
+		defer cancel()
+		a.config.Host.FlushHits(ctx, changes)
+	}
 }
 
 // addedBy returns the breakpoints that are new in a patch, or no longer idle.
