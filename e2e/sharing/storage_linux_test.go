@@ -201,8 +201,10 @@ func TestStoredSnapshotsOutliveFaultsUnderLoad(t *testing.T) {
 	rig.Until(t, "the coordinators have passed everything on", func() bool { return len(l.copies(l.Coordinators)) == 0 })
 	l.readAll("new hosts came", false)
 
-	l.destroy(fresh[0])
+	// The two that joined first may have got everything.
+	slices.SortFunc(fresh, func(a, b *fleettest.Host) int { return len(b.Segments(segment.Heaps)) - len(a.Segments(segment.Heaps)) })
 	before := len(fresh[2].Segments(segment.Heaps))
+	l.destroy(fresh[0])
 	rig.Until(t, "the repair has begun", func() bool { return len(fresh[2].Segments(segment.Heaps)) > before })
 	l.destroy(fresh[1])
 	rig.Until(t, "the leader has given up on both", func() bool {
