@@ -202,6 +202,13 @@ func TestPastItsPaceALargeProcessStillGivesItsRequest(t *testing.T) {
 	equal(t, "a value near the request", u.Print("start.Next.Next.Miles[1]", "--hit", hit.ID), "81")
 	equal(t, "a caller's value", u.Print("from", "--hit", hit.ID, "--frame", frontFrame(u, hit.ID)), `"c7"`)
 	checkSteps(u, hit)
+	for _, expr := range []string{"ballast[50][70000]", "main.ballast[50][70000]"} {
+		far := rig.Ask[api.Variable](u, "print", expr, "--hit", hit.ID)
+		equal(t, "a far value, and whether it is of another moment", fmt.Sprintf("%s %v", far.Value, far.Basis.IsAsOf()), "51 true")
+	}
+	equal(t, "the basis of a global that it has", rig.Ask[api.Variable](u, "print", "len(ballast)", "--hit", hit.ID).Basis, api.Happened)
+	mixed, err := u.Run(t.Context(), "print", "ballast[50+total][70000]", "--hit", hit.ID)
+	has(t, fmt.Sprint(mixed, err), "not captured")
 	equal(t, "whether a snapshot paused the fleet", strings.Contains(u.Do("snapshots"), " paused "), false)
 }
 

@@ -89,6 +89,17 @@ const (
 	WhatIf Basis = "what-if"
 )
 
+// asOfMark begins the Basis of a value that a snapshot lacks, and that was read in another snapshot of its process.
+const asOfMark = "as of "
+
+// AsOf returns such a Basis, given the other snapshot's hit.
+func AsOf(other Hit) Basis {
+	return Basis(asOfMark + other.Time.UTC().Format("15:04:05.000 MST") + ", in hit " + other.ID)
+}
+
+// IsAsOf reports whether AsOf has made it.
+func (b Basis) IsAsOf() bool { return strings.HasPrefix(string(b), asOfMark) }
+
 // pathMark lies between the id of a snapshot's hit and the path of private steps from there.
 const pathMark = "~"
 

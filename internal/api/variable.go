@@ -14,7 +14,7 @@ type Variable struct {
 	Result string `json:"result,omitempty"`
 	// Masked says that some text in it or its children is hidden as a credential.
 	Masked bool `json:"masked,omitempty"`
-	// Basis says how it is known. It is set only at a private step.
+	// Basis says how it is known. It is set only at a private step, and for a value of another moment: see AsOf.
 	Basis Basis `json:"basis,omitempty"`
 	// Dynamic is the type of what an interface holds.
 	Dynamic string `json:"dynamic,omitempty"`

@@ -113,6 +113,8 @@ type Member struct {
 	Whole Part   `json:"whole,omitzero"`
 	Own   Part   `json:"own,omitzero"`
 	Lacks string `json:"lacks,omitempty"`
+	// Nearest, if the process could not be copied whole, is the hit of its last snapshot that was.
+	Nearest string `json:"nearest,omitempty"`
 	// Gap stands for a process of which there is no image.
 	Gap api.Gap `json:"gap,omitempty"`
 	// Stack has its parts of the hit's stack, if its image was lost after those could have been shown.

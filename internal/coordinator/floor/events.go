@@ -134,7 +134,7 @@ type (
 		Lacks string
 		Err   error
 	}
-	// Waiting says that a job's Copy waits for room on a host, where others are leaving. It then gets its time anew.
+	// Waiting says that a host is still at work on a job's Copy. It then gets its time anew.
 	Waiting struct{ Job uint64 }
 	// Stored answers Store.
 	Stored struct {

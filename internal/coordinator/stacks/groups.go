@@ -20,7 +20,7 @@ func (c *Service) EvalGroup(ctx context.Context, request api.EvalGroupRequest) (
 		return api.GroupValues{}, err
 	}
 	return api.GroupValues{Values: reach.Each(members, func(member api.Process) api.Variable {
-		value, err := ReadIn(ctx, in, readerapi.Eval, member.Incarnation, readerapi.EvalRequest{Place: api.Place{Incarnation: member.Incarnation}, Expr: request.Expr})
+		value, err := in.eval(ctx, readerapi.EvalRequest{Place: api.Place{Incarnation: member.Incarnation}, Expr: request.Expr})
 		if err != nil {
 			value = api.Variable{Unavailable: true, Value: err.Error()}
 		}

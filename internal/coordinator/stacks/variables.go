@@ -79,7 +79,7 @@ func (c *Service) Eval(ctx context.Context, request api.EvalRequest) (api.Variab
 		value, err := reach.ReadImage(ctx, c.Reach, readerapi.ImageEval, part, question)
 		return stack.in.asEarlier(value)[0], err
 	}
-	return ReadIn(ctx, stack.in, readerapi.Eval, frame.Place.Incarnation, question)
+	return stack.in.eval(ctx, question)
 }
 
 func (c *Service) Set(ctx context.Context, request api.SetRequest) (api.Variable, error) {

@@ -9,8 +9,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/floor"
@@ -48,6 +50,7 @@ type copied struct {
 	name string
 	base *copied
 	// These are final once its gathering's work is over.
+	nearest string // as in a snapshot.Member
 	isMade  bool
 	failure error // why it was not made
 
@@ -155,6 +158,11 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 			c.isMade, c.Build = true, string(reply.Build)
 			c.needsPause.Store(reply.NeedsPause)
 			c.lacks.Store(&reply.Lacks)
+			if reply.Lacks != "" {
+				c.nearest = g.wholes.of(id)
+			} else if g.isReadEarly() { // any other may be private, or take long to be readable
+				g.wholes.note(id, g.job.Hit.ID)
+			}
 			g.moves.Go(func() { g.move(c, hurried) })
 		}
 		if reply.Crowded && g.record != "" {
@@ -166,11 +174,23 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 
 // ask has a process copied as it is in this pause, or as it was glanced at.
 func (g *gathering) ask(ctx context.Context, process hosts.Resident, request hostapi.DumpRequest) (hostapi.Dumped, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go g.prolongCopy(ctx, process, request.Name)
 	for {
 		reply, err := hosts.Ask(ctx, hostapi.Dump, process, request)
 		stepLetItRun := !request.IsGlanced && rpc.CodeOf(err) == rpc.Conflict && ctx.Err() == nil && g.Clock.Status().Paused
 		if !stepLetItRun {
 			return reply, err
+		}
+	}
+}
+
+// prolongCopy gives a copy more time for as long as its host is at work on it. A large process that cannot be forked takes seconds.
+func (g *gathering) prolongCopy(ctx context.Context, process hosts.Resident, name string) {
+	for notify.Sleep(ctx, time.Second); ctx.Err() == nil; notify.Sleep(ctx, time.Second) {
+		if _, err := hosts.Ask(ctx, hostapi.RenewDump, process, name); err == nil {
+			g.Floor.Tell(floor.Waiting{Job: g.job.Job})
 		}
 	}
 }
@@ -181,7 +201,7 @@ func (g *gathering) moment(isMoved bool) snapshot.Moment {
 	moment.Unasked = g.walk.unasked || g.walk.isLate || g.walk.isUnheld
 	_, moment.Running = g.hit.Reading.(*sighting)
 	for _, c := range g.members {
-		member, err := snapshot.Member{Process: c.Process}, c.failure
+		member, err := snapshot.Member{Process: c.Process, Nearest: c.nearest}, c.failure
 		if c.isMade && isMoved {
 			if err = c.lost; err == nil {
 				member.Whole, member.Own = c.whole, c.own

@@ -249,6 +249,7 @@ type Service struct {
 	copying   sync.Map // by hit, a channel that is closed once its snapshot can be read
 	sightings sync.Map // of *sighting, by name, until their verdicts
 	stacks    sync.Map // of image.Stack, by hit; see stackOf
+	wholes    lastWholes
 	delays    delay.Ledger[hostapi.Work]
 }
 

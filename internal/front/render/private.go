@@ -102,5 +102,7 @@ func (p *Printer) Basis(b api.Basis) {
 		api.WhatIf:    "this follows from your `set`",
 	}[b]; ok {
 		p.Warnf("(%s: %s)", b, why)
+	} else if b.IsAsOf() {
+		p.Warnf("(%s: this snapshot lacks the value, so all of it was read in the nearest whole copy of its process)", b)
 	}
 }
