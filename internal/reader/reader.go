@@ -83,7 +83,7 @@ func Run(ctx context.Context, config Config) error {
 		address = ":" + strconv.Itoa(local.Port)
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
-	r := &reader{keptIn: config.Home.Snapshots(), secret: rand.Text(), shelf: newShelf(ctx, coordinator, config.Home.Builds())}
+	r := &reader{keptIn: config.Home.Snapshots(), secret: rand.Text(), shelf: newShelf(ctx, coordinator, config.Home)}
 	request := readerapi.JoinRequest{Protocol: hostapi.Protocol, PID: os.Getpid()}
 	request.Contact = readerapi.Contact{Address: cmp.Or(config.Advertise, address), Fingerprint: identity.Fingerprint, Secret: r.secret}
 	tasks.Go(func() error { return rpc.Serve(ctx, listener, identity, r.routes()) })

@@ -15,10 +15,17 @@ import (
 type Cache struct {
 	limit   int64
 	loading chan struct{} // bounds the CPU and the passing memory that loads take
+	rooting chan struct{} // bounds the passing memory of Roots, once the cache spills
+
+	spillDir  string // see SpillTo
+	unspilled int64
+	mostLive  int64
+	shedAt    int64      // the collector's cycle; used only by Trim
+	spilling  sync.Mutex // held while a build's files are written
 
 	mu      sync.Mutex  // taken after Build.loading
 	recent  []*Build    // those with symbols, the most recently used last
-	tidying *time.Timer // see fitCollector
+	tidying *time.Timer // see tidySoon
 }
 
 // A Build is one binary, shared by all processes that run it.
@@ -26,7 +33,11 @@ type Build struct {
 	file    *memory.File
 	cache   *Cache
 	loading sync.Mutex // held while its symbols load
-	tables  *tables    // guarded by Cache.mu
+
+	// Cache.mu guards the rest.
+	tables      *tables
+	used        time.Time
+	wasUnloaded bool
 }
 
 // NewCache returns a cache that keeps about limit bytes of symbols. A build that
@@ -35,6 +46,7 @@ func NewCache(limit int64) *Cache {
 	return &Cache{
 		limit:   limit,
 		loading: make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0)/2, 8))),
+		rooting: make(chan struct{}, max(2, min(runtime.GOMAXPROCS(0)/2, 4))),
 	}
 }
 
@@ -64,14 +76,21 @@ func (c *Cache) bytes() (total int64) {
 
 // symbolBytes estimates the heap that the build's symbols may come to take as more
 // of their DWARF is decoded, and the collector's leastRoom.
-func (b *Build) symbolBytes() int64 { return 3 * b.tables.table.DebugBytes() }
+func (b *Build) symbolBytes() int64 {
+	if b.tables.isSpilled {
+		return b.tables.table.DebugBytes()
+	}
+	return 3 * b.tables.table.DebugBytes()
+}
 
-// Unload lets go of the build's symbols. Those who are using them may go on.
+// Unload lets go of the build's symbols. Those who are using them may go on, and Trim drops what they load again.
 func (b *Build) Unload() {
 	b.cache.mu.Lock()
 	defer b.cache.mu.Unlock()
+	b.wasUnloaded = true
 	b.cache.drop(b)
 	b.cache.fitCollector()
+	b.cache.tidySoon()
 }
 
 func (c *Cache) drop(b *Build) {
@@ -109,12 +128,18 @@ func (c *Cache) touch(b *Build, loaded *tables) *tables {
 	if b.tables == nil {
 		return nil
 	}
-	c.recent = append(slices.DeleteFunc(c.recent, func(other *Build) bool { return other == b }), b)
+	isNewlyRecent := !slices.Contains(c.recent[max(0, len(c.recent)-mappedBuilds):], b)
+	c.recent, b.used = append(slices.DeleteFunc(c.recent, func(other *Build) bool { return other == b }), b), time.Now()
+	if isNewlyRecent && len(c.recent) > mappedBuilds {
+		go c.release(c.recent[len(c.recent)-1-mappedBuilds])
+	}
 	for loaded != nil && len(c.recent) > 1 && c.bytes() > c.limit {
 		c.drop(c.recent[0])
 	}
 	if loaded != nil {
+		c.spillSoon()
 		c.fitCollector()
+		c.tidySoon()
 	}
 	return b.tables
 }

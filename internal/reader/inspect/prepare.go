@@ -1,5 +1,7 @@
 package inspect
 
+import "sync"
+
 // Prepare does now what the build's first breakpoint and first stack would have to. It calls rest
 // after each piece of that work, and holds nothing meanwhile, so a reading that comes first does not wait.
 func (b *Build) Prepare(rest func()) (err error) {
@@ -8,10 +10,11 @@ func (b *Build) Prepare(rest func()) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, unit := range s.table.Units() {
+	scratch := sync.OnceValue(func() *tables { return b.cache.scratchOf(s) })
+	for n, unit := range s.table.Units() {
 		rest()
 		unit.Funcs()
-		s.rootsOf(unit)
+		s.rootsOf(n, scratch)
 	}
 	s.table.Funcs()
 	rest()

@@ -25,17 +25,22 @@ func (b *Build) Roots() (_ image.Roots, err error) {
 	if err != nil {
 		return image.Roots{}, err
 	}
+	scratch := sync.OnceValue(func() *tables { return b.cache.scratchOf(s) })
+	if b.cache.Spills() {
+		b.cache.rooting <- struct{}{}
+		defer func() { <-b.cache.rooting }()
+	}
 	roots := image.Roots{Frames: map[uint64][]image.Root{}}
 	var adding sync.Mutex
 	var units errgroup.Group
 	units.SetLimit(runtime.GOMAXPROCS(0))
-	for _, unit := range s.table.Units() {
+	for n, unit := range s.table.Units() {
 		if !s.hasRoots(unit) {
 			continue
 		}
 		units.Go(func() (err error) {
 			defer recoverInto(&err)
-			found := s.rootsOf(unit)
+			found := s.rootsOf(n, scratch)
 			adding.Lock()
 			defer adding.Unlock()
 			maps.Copy(roots.Frames, found)
@@ -54,12 +59,22 @@ func (s *tables) hasRoots(unit *symbols.Unit) bool {
 	return unit.Module.Index == 0 && s.libraries.OwnsPackage(unit.Path)
 }
 
-// rootsOf returns those of a unit's functions, by address. They must not be changed.
-func (s *tables) rootsOf(unit *symbols.Unit) map[uint64][]image.Root {
-	if !s.hasRoots(unit) {
+// rootsOf returns those of the nth unit's functions, by address. They must not be changed. Scratch gives the tables that decode them.
+func (s *tables) rootsOf(n int, scratch func() *tables) map[uint64][]image.Root {
+	if !s.hasRoots(s.table.Units()[n]) {
 		return nil
 	}
-	return s.roots.Share(unit, func() map[uint64][]image.Root { return s.rootsIn(unit) })
+	return s.roots.Share(n, func() map[uint64][]image.Root { return scratch().rootsIn(scratch().table.Units()[n]) })
+}
+
+// scratchOf returns tables in which to find a build's roots. That decodes the type of every variable, which a reader with many builds should not keep.
+func (c *Cache) scratchOf(s *tables) *tables {
+	if c.Spills() {
+		if fresh, err := s.fresh(); err == nil {
+			return fresh
+		}
+	}
+	return s
 }
 
 func (s *tables) rootsIn(unit *symbols.Unit) map[uint64][]image.Root {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"time"
 
 	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/base/memo"
@@ -32,9 +33,14 @@ type tables struct {
 	variables *variables.Finder
 	names     names
 	shown     values.Types
-	stackMaps memo.Map[uint64, *stackMap] // see stackMapAt
-	roots     memo.Map[*symbols.Unit, map[uint64][]image.Root]
+	stackMaps memo.Map[uint64, *stackMap]             // see stackMapAt
+	roots     *memo.Map[int, map[uint64][]image.Root] // by the number of a unit
 	resolved  memo.Map[resolveKey, *Location]
+	made      time.Time
+
+	// Cache.mu guards these. Spilled has the parts of the DWARF that are in files.
+	spillBegun, isSpilled bool
+	spilled               [][]byte
 }
 
 const (
@@ -45,19 +51,39 @@ const (
 func loadTables(exe *memory.File) (s *tables, err error) {
 	defer recoverInto(&err)
 	var images []symbols.Image
-	var builds []*debug.BuildInfo
 	for _, file := range exe.Modules() {
 		images = append(images, symbols.Image{Data: file.Data, Owner: file, Bias: file.Bias})
-		builds = append(builds, file.Info)
 	}
-	s = &tables{exe: exe}
-	if s.table, err = symbols.Load(images...); errors.Is(err, symbols.ErrNoRuntime) {
+	table, err := symbols.Load(images...)
+	if errors.Is(err, symbols.ErrNoRuntime) {
 		return nil, target.ErrStripped
 	} else if err != nil {
 		return nil, fmt.Errorf("reading the binary's debug information: %w", err)
 	}
+	return newTables(exe, table)
+}
+
+// fresh returns other tables of the same DWARF, which have decoded almost nothing. They share the roots, which are slow to find.
+func (s *tables) fresh() (fresh *tables, err error) {
+	defer recoverInto(&err)
+	table, err := s.table.Fresh()
+	if err != nil {
+		return nil, err
+	}
+	if fresh, err = newTables(s.exe, table); err == nil {
+		fresh.roots = s.roots
+	}
+	return fresh, err
+}
+
+func newTables(exe *memory.File, table *symbols.Table) (s *tables, err error) {
+	s = &tables{exe: exe, table: table, roots: new(memo.Map[int, map[uint64][]image.Root]), made: time.Now()}
 	if s.layout, err = s.table.ReadLayout(); err != nil {
 		return nil, fmt.Errorf("%w (%w)", &target.VersionError{Version: exe.Info.GoVersion}, err)
+	}
+	var builds []*debug.BuildInfo
+	for _, file := range exe.Modules() {
+		builds = append(builds, file.Info)
 	}
 	s.libraries = places.NewLibraries(s.table.Func("runtime.main").File(), builds...)
 	s.places = places.NewBuild(s.table, machine.NewProgram(s.table, exe), s.libraries)

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/base/spill"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/stack"
 	"lull.example/lull/internal/target"
@@ -47,7 +48,16 @@ type File struct {
 }
 
 // A mapping keeps a build's file in memory for as long as something refers to it.
-type mapping struct{ file *os.File }
+type mapping struct {
+	file *os.File
+	data []byte
+}
+
+// Release gives back the file's pages, until they are read again.
+func (e *File) Release() {
+	spill.Release(e.mapping.data)
+	runtime.KeepAlive(e)
+}
 
 // Open takes over the file of an executable, with any plugins that are bundled in it.
 func Open(file *os.File) (*File, error) {
@@ -62,7 +72,7 @@ func Open(file *os.File) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mapping the binary: %w", err)
 	}
-	owner := &mapping{file}
+	owner := &mapping{file, mapped}
 	runtime.AddCleanup(owner, func(mapped []byte) { _ = unix.Munmap(mapped) }, mapped)
 	var all []*File
 	start := int64(0)

@@ -4,6 +4,7 @@ import (
 	"debug/dwarf"
 	"slices"
 	"sort"
+	"strings"
 	"sync/atomic"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
@@ -34,34 +35,43 @@ type Func struct {
 
 type funcIndex struct {
 	all    []*Func
-	byName map[string][]*Func
+	byName []*Func // the same, sorted. A map would take seven times the memory.
+}
+
+func (x funcIndex) named(name string) []*Func {
+	first := sort.Search(len(x.byName), func(i int) bool { return x.byName[i].Name >= name })
+	end := first
+	for end < len(x.byName) && x.byName[end].Name == name {
+		end++
+	}
+	return x.byName[first:end:end]
 }
 
 func (t *Table) indexFuncs() funcIndex {
-	var x funcIndex
+	type origin struct {
+		module *Module
+		offset dwarf.Offset
+		name   string
+	}
+	var all []*Func
+	isCompiled := map[origin]bool{} // of the abstract functions
 	for _, unit := range indexed(t.units) {
-		x.all = append(x.all, unit.index().compiled...)
-	}
-	x.byName = make(map[string][]*Func, len(x.all)+len(x.all)/2)
-	add := func(i int) {
-		if fn := x.all[i]; x.byName[fn.Name] == nil {
-			x.byName[fn.Name] = x.all[i : i+1 : i+1]
-		} else {
-			x.byName[fn.Name] = append(x.byName[fn.Name], fn)
-		}
-	}
-	for i := range x.all {
-		add(i)
-	}
-	for _, unit := range t.units {
-		for _, abstract := range unit.index().abstract {
-			isCompiled := func(fn *Func) bool { return fn.Origin == abstract.Offset && fn.Unit.Module == unit.Module }
-			if !slices.ContainsFunc(x.byName[abstract.Name], isCompiled) {
-				x.all = append(x.all, abstract)
-				add(len(x.all) - 1)
+		all = append(all, unit.index().compiled...)
+		for _, fn := range unit.index().compiled {
+			if fn.Origin != fn.Offset {
+				isCompiled[origin{unit.Module, fn.Origin, fn.Name}] = true
 			}
 		}
 	}
+	for _, unit := range t.units {
+		for _, abstract := range unit.index().abstract {
+			if abstract.Entry == 0 && !isCompiled[origin{unit.Module, abstract.Offset, abstract.Name}] {
+				all = append(all, abstract)
+			}
+		}
+	}
+	x := funcIndex{slices.Clone(all), all}
+	slices.SortStableFunc(x.byName, func(a, b *Func) int { return strings.Compare(a.Name, b.Name) })
 	return x
 }
 
@@ -69,7 +79,7 @@ func (t *Table) indexFuncs() funcIndex {
 func (t *Table) Funcs() []*Func { return t.funcs().all }
 
 // FuncsNamed returns those of Funcs that have a name. A wrapper can share one, as can a plugin's copy.
-func (t *Table) FuncsNamed(name string) []*Func { return t.funcs().byName[name] }
+func (t *Table) FuncsNamed(name string) []*Func { return t.funcs().named(name) }
 
 // Func returns the first of FuncsNamed that is no wrapper, or nil. It indexes
 // every unit only if the function has no code in its own package's.

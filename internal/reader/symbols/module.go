@@ -25,6 +25,8 @@ type Image struct {
 	Owner any
 	// Bias is added to each of its addresses.
 	Bias uint64
+
+	sections debuginfo.Sections // if they have been inflated already
 }
 
 // A Module has the symbols of one Image. DWARF offsets are each module's own.
@@ -69,8 +71,10 @@ func loadModule(t *Table, index int, image Image) (m *Module, err error) {
 		return nil, err
 	}
 	m.debugBytes = debuginfo.Size(m.headers)
-	if m.sections, err = debuginfo.Inflate(image.Data, m.headers, "abbrev", "addr", "info", "line", "line_str", "loc", "loclists", "ranges", "rnglists", "str", "str_offsets"); err != nil {
-		return nil, err
+	if m.sections = image.sections; m.sections == nil {
+		if m.sections, err = debuginfo.Inflate(image.Data, m.headers, "abbrev", "addr", "info", "line", "line_str", "loc", "loclists", "ranges", "rnglists", "str", "str_offsets"); err != nil {
+			return nil, err
+		}
 	}
 	if m.data, err = m.sections.Data(); err != nil {
 		return nil, err

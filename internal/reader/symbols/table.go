@@ -12,6 +12,7 @@ package symbols
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -68,6 +69,15 @@ func Load(images ...Image) (*Table, error) {
 	return t, nil
 }
 
+// Fresh returns another table of the same DWARF, with nothing decoded. What is decoded through it goes with it.
+func (t *Table) Fresh() (*Table, error) {
+	var images []Image
+	for _, m := range t.Modules {
+		images = append(images, Image{m.image.Data, m.image.Owner, m.image.Bias, m.sections})
+	}
+	return Load(images...)
+}
+
 // Units returns the compile units of all modules.
 func (t *Table) Units() []*Unit { return t.units }
 
@@ -83,6 +93,14 @@ func (t *Table) DebugBytes() (total int64) {
 		total += m.debugBytes
 	}
 	return total
+}
+
+// Sections returns the uncompressed DWARF, which is in the heap. Each section is an allocation of its own.
+func (t *Table) Sections() (all [][]byte) {
+	for _, m := range t.Modules {
+		all = slices.AppendSeq(all, maps.Values(m.sections))
+	}
+	return all
 }
 
 // inParallel fills something in for each unit, on all cores. If that panics, it does so again for whoever uses it.

@@ -117,6 +117,7 @@ func (u *Unit) readIndex() *unitIndex {
 		}
 	})
 	slices.SortFunc(x.compiled, func(a, b *Func) int { return cmp.Compare(a.Entry, b.Entry) })
+	x.calls, x.types, x.globals = slices.Clone(x.calls), slices.Clone(x.types), slices.Clone(x.globals) // without the room that append left
 	return x
 }
 
