@@ -8,11 +8,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/httputil"
 	"net/url"
-	"strings"
-
-	"lull.example/lull/internal/token/abi"
+	"time"
 )
 
 // A Window is client.Window.
@@ -32,42 +29,22 @@ func ParseTarget(text string) (*url.URL, error) {
 
 // Serve passes requests on until ctx ends. It takes HTTP/1 and HTTP/2 without TLS. It has no time-outs, since a request may wait at a stop for hours.
 func Serve(ctx context.Context, listener net.Listener, target *url.URL, tag string, window Window) error {
-	plain, http2 := newTransport(), newTransport()
-	defer plain.CloseIdleConnections()
-	defer http2.CloseIdleConnections()
-	http2.Protocols = new(http.Protocols)
-	http2.Protocols.SetHTTP2(true)
-	http2.Protocols.SetUnencryptedHTTP2(true)
-	forward := func(transport *http.Transport) http.Handler {
-		return &httputil.ReverseProxy{
-			Transport: transport, FlushInterval: -1,
-			Rewrite: func(r *httputil.ProxyRequest) {
-				r.Out.URL.RawQuery = r.In.URL.RawQuery // as it was sent, even if Go cannot parse it
-				r.SetURL(target)
-				for _, name := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {
-					if values := r.In.Header[name]; values != nil {
-						r.Out.Header[name] = values
-					}
-				}
-				r.Out.Header.Set(abi.LullTagHeader, tag)
-			},
-			ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-				http.Error(w, "lull proxy: "+err.Error(), http.StatusBadGateway)
-			},
-		}
-	}
-	toHTTP, toGRPC := forward(plain), forward(http2)
+	usual, h2c := newTransport(), newTransport()
+	defer usual.CloseIdleConnections()
+	defer h2c.CloseIdleConnections()
+	h2c.Protocols, h2c.Proxy = new(http.Protocols), nil // a proxy of HTTP/1 cannot carry it
+	h2c.Protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { //nolint:gosec // see above
 		if err := window.Enter(r.Context()); err != nil {
 			http.Error(w, "lull proxy: "+err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		defer func() { go window.Leave() }() // the reply must not wait for the coordinator
-		if r.ProtoMajor == 2 && strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {
-			toGRPC.ServeHTTP(w, r)
-		} else {
-			toHTTP.ServeHTTP(w, r)
+		transport := usual // with TLS, the service says which version it takes
+		if r.ProtoMajor == 2 && target.Scheme == "http" {
+			transport = h2c
 		}
+		forward(w, r, transport, target, tag)
 	})}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
@@ -79,5 +56,5 @@ func Serve(ctx context.Context, listener net.Listener, target *url.URL, tag stri
 }
 
 func newTransport() *http.Transport {
-	return &http.Transport{Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, DisableCompression: true}
+	return &http.Transport{Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, DisableCompression: true, ExpectContinueTimeout: time.Second}
 }
