@@ -2,6 +2,7 @@ package waiting
 
 import (
 	"bufio"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -107,4 +108,23 @@ func TestAStopThatIsAlwaysReadyNeedsNoWindow(t *testing.T) {
 		t.Errorf("the readiness is %+v, and the costs are %+v", status.Readiness, status.Costs)
 	}
 	r.wantStop(send(r.front+"/call", fromAda))
+}
+
+// The coordinator keeps only so many of one user's windows apart.
+func TestNoRequestIsRefusedForItsUsersOtherWindows(t *testing.T) {
+	r := startRelays(t)
+	r.ada.Do("break", "back", "main.work", "--mine")
+	r.ada.Do("pause") // in which no window runs out
+	c := r.ada.API()
+	for i := range 600 {
+		request := api.ReadyRequest{Lease: fmt.Sprint(i), Renew: true}
+		if reply, err := api.Ready.Call(t.Context(), c, request); err != nil || reply.Refusal != "" {
+			t.Fatalf("request %d gets %+v, %v", i, reply, err)
+		}
+		if request.End = i < 300; request.End {
+			rig.Must(api.Ready.Call(t.Context(), c, request))
+		}
+	}
+	r.ada.Do("continue")
+	r.awaitNoWindow()
 }

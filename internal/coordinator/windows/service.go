@@ -22,8 +22,8 @@ import (
 const (
 	// localHosts is the most agents on one machine that are taken for one person's fleet.
 	localHosts = 8
-	// mostLeases bounds the windows of one user's clients.
-	mostLeases = 256
+	// mostLeases bounds the windows of one user's clients. Further ones share a window, which closes when none renews it.
+	mostLeases, sharedLease = 256, "shared"
 	// leaseTail is how long a window outlasts its client's request, for work that the request has left in a queue.
 	leaseTail = 500 * time.Millisecond
 )
@@ -223,8 +223,8 @@ func (s *Service) Ready(ctx context.Context, request api.ReadyRequest) (reply ap
 	defer cancel()
 	for {
 		changed := s.clock.Changed()
-		if reply, err = s.lease(key); err != nil || reply.Awaits == "" || request.Renew {
-			return reply, err
+		if reply = s.lease(key); reply.Awaits == "" || request.Renew {
+			return reply, nil
 		}
 		poll := api.LeasePeriod / 4
 		if status := s.clock.Status(); status.Engaged && !status.Paused {
@@ -240,15 +240,14 @@ func (s *Service) Ready(ctx context.Context, request api.ReadyRequest) (reply ap
 }
 
 // lease opens or renews a client's window, and says how far the fleet is from being ready.
-func (s *Service) lease(key Key) (reply api.ReadyReply, err error) {
+func (s *Service) lease(key Key) (reply api.ReadyReply) {
 	s.with(func(m *Machine) {
 		i := slices.IndexFunc(m.stops, func(s Stop) bool { return s.User == key.User })
 		if reply.NoStops = i < 0; reply.NoStops {
 			return
 		}
 		if m.windows[key] == nil && m.windowsOf(key.User) >= mostLeases {
-			err = rpc.Errorf(rpc.Conflict, "you have %d windows open, which is the limit", mostLeases)
-			return
+			key.Lease = sharedLease
 		}
 		m.Open(key, api.LeaseLength)
 		stop, other := m.stops[i], s.floor.OtherUser(key.User)
@@ -263,5 +262,5 @@ func (s *Service) lease(key Key) (reply api.ReadyReply, err error) {
 			reply.Awaits = cmp.Or(s.clock.StopsOff(m.last.Status), "some host has yet to hear that the fleet is ready")
 		}
 	})
-	return reply, err
+	return reply
 }

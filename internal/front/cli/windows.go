@@ -56,8 +56,12 @@ func cannotRun(err error) error {
 func runToEnd(cmd *cobra.Command, args []string) error {
 	program := exec.CommandContext(cmd.Context(), args[0], args[1:]...)
 	program.Stdin, program.Stdout, program.Stderr = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	signals := make(chan os.Signal, len(passedSignals))
+	for _, s := range passedSignals {
+		if !signal.Ignored(s) { // as under nohup. The program inherits that only if lull has no handler.
+			signal.Notify(signals, s)
+		}
+	}
 	defer close(signals)
 	defer signal.Stop(signals)
 	if err := program.Start(); err != nil {
@@ -65,7 +69,9 @@ func runToEnd(cmd *cobra.Command, args []string) error {
 	}
 	go func() {
 		for s := range signals {
-			_ = program.Process.Signal(s) // it may have ended
+			if !isFromTerminal(s) {
+				_ = program.Process.Signal(s) // it may have ended
+			}
 		}
 	}()
 	err := program.Wait()
