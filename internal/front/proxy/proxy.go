@@ -40,7 +40,7 @@ func Serve(ctx context.Context, listener net.Listener, target *url.URL, tag stri
 			return
 		}
 		defer func() { go window.Leave() }() // the reply must not wait for the coordinator
-		transport := usual // with TLS, the service says which version it takes
+		transport := usual                   // with TLS, the service says which version it takes
 		if r.ProtoMajor == 2 && target.Scheme == "http" {
 			transport = h2c
 		}
