@@ -32,16 +32,17 @@ type Copier struct {
 type loading struct {
 	done chan struct{}
 	*interp.Program
-	file io.Closer
-	err  error
+	constants constants
+	file      io.Closer
+	err       error
 }
 
 // program waits until a member's code can be run.
-func (c *Copier) program(ctx context.Context, m *members.Member) (*interp.Program, error) {
+func (c *Copier) program(ctx context.Context, m *members.Member) (*loading, error) {
 	l := c.load(m)
 	select {
 	case <-l.done:
-		return l.Program, l.err
+		return l, l.err
 	case <-ctx.Done():
 		return nil, errUnprepared
 	}
@@ -104,7 +105,7 @@ func (c *Copier) open(l *loading, m *members.Member) error {
 		_ = file.Close() // it was only read
 		return err
 	}
-	l.file = file
+	l.file, l.constants.isConstant = file, l.IsConstant
 	return nil
 }
 
@@ -122,8 +123,7 @@ func (c *Copier) stretchFrom(ctx context.Context, m *members.Member, memory io.R
 	if err != nil {
 		return nil, err
 	}
-	bias := m.Local.Bias()
-	return &stretch{newRecorder(memory, func(addr uint64) bool { return program.IsConstant(addr - bias) }), m, program, m.Local.IdentityNow(), at}, nil
+	return &stretch{newRecorder(memory, constantsAt{&program.constants, m.Local.Bias()}), m, program.Program, m.Local.IdentityNow(), at}, nil
 }
 
 // run reads what a reader will, as it begins a copy and runs that. It returns how many passes the goroutine makes.

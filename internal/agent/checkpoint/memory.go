@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
-	"maps"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -24,19 +24,54 @@ const (
 	mostBlocks = 4 << 20 / blockSize
 )
 
+// constants keeps the blocks of a build that no process changes, and so no checkpoint has. It is safe for concurrent use.
+type constants struct {
+	isConstant func(addr uint64) bool
+	mu         sync.Mutex
+	blocks     map[uint64][]byte // by their addresses in the file
+}
+
+// constantsAt are those of a process that has loaded its file with a bias.
+type constantsAt struct {
+	*constants
+	bias uint64
+}
+
+func (c constantsAt) has(addr uint64) bool { return c.isConstant(addr - c.bias) }
+
+func (c constantsAt) block(addr uint64, process io.ReaderAt) ([]byte, error) {
+	c.mu.Lock()
+	block := c.blocks[addr-c.bias]
+	c.mu.Unlock()
+	if block != nil {
+		return block, nil
+	}
+	block = make([]byte, blockSize)
+	if _, err := process.ReadAt(block, int64(addr)); err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.blocks == nil || len(c.blocks) >= mostBlocks {
+		c.blocks = map[uint64][]byte{}
+	}
+	c.blocks[addr-c.bias] = block
+	return block, nil
+}
+
 // A recorder reads a process, and lists the blocks that are asked for. Each stays as it was first read. It is an interp.Memory for one goroutine.
 type recorder struct {
-	process    io.ReaderAt
-	isConstant func(addr uint64) bool
-	blocks     map[uint64][]byte // by address
-	asked      map[uint64]bool   // those that are not constant
+	process   io.ReaderAt
+	constants constantsAt
+	blocks    map[uint64][]byte // by address
+	asked     map[uint64]bool
 	// hasFetched says that some block which is asked for has come from the process since the last refresh.
 	hasFetched bool
 }
 
-func newRecorder(process io.ReaderAt, isConstant func(uint64) bool) *recorder {
+func newRecorder(process io.ReaderAt, constants constantsAt) *recorder {
 	const usual = 512
-	return &recorder{process: process, isConstant: isConstant, blocks: make(map[uint64][]byte, usual), asked: make(map[uint64]bool, usual)}
+	return &recorder{process: process, constants: constants, blocks: make(map[uint64][]byte, usual), asked: make(map[uint64]bool, usual)}
 }
 
 func (r *recorder) Prefetch([]target.Range) {}
@@ -61,6 +96,9 @@ func (r *recorder) ReadAt(buf []byte, addr int64) (int, error) {
 }
 
 func (r *recorder) block(addr uint64) ([]byte, error) {
+	if r.constants.has(addr) {
+		return r.constants.block(addr, r.process)
+	}
 	if r.blocks[addr] == nil {
 		start, data := addr&^(fetchSize-1), make([]byte, fetchSize)
 		if _, err := r.process.ReadAt(data, int64(start)); err != nil {
@@ -73,7 +111,7 @@ func (r *recorder) block(addr uint64) ([]byte, error) {
 			start += blockSize
 		}
 	}
-	if !r.asked[addr] && !r.isConstant(addr) {
+	if !r.asked[addr] {
 		if len(r.asked) >= mostBlocks {
 			return nil, image.ErrNotCaptured
 		}
@@ -112,8 +150,7 @@ func (r *recorder) refresh(later *image.Memory, run *interp.Copy) (isSame bool) 
 			isSame = now != nil && binary.LittleEndian.Uint64(before[at:]) == binary.LittleEndian.Uint64(now[at:])
 		}
 	}
-	maps.DeleteFunc(r.blocks, func(addr uint64, _ []byte) bool { return !r.isConstant(addr) })
-	maps.Copy(r.blocks, fresh)
+	r.blocks = fresh
 	return isSame
 }
 

@@ -152,19 +152,17 @@ func (m *memory) fill(p *page, start, end uint64) error {
 func (m *memory) fetch(p *page) (whole bool) {
 	p.fetched = true
 	m.expect(p.number * pageSize)
-	data := make([]byte, pageSize)
-	if m.source.Read(data, p.number*pageSize) != nil {
-		return false
-	}
-	if p.have != [len(p.have)]uint64{} {
+	before := p.contents
+	whole = m.source.Read(p.data[:], p.number*pageSize) == nil
+	if before.have != [len(p.have)]uint64{} {
 		for at := range uint64(pageSize) {
-			if p.has(at) {
-				data[at] = p.data[at]
+			if before.has(at) {
+				p.data[at] = before.data[at]
 			}
 		}
 	}
-	p.data, p.whole = [pageSize]byte(data), true
-	return true
+	p.whole = whole
+	return whole
 }
 
 // writable returns up to size bytes, as far as the end of their page, which the caller must fill.

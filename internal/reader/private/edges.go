@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/reader/source"
+	"lull.example/lull/internal/reader/stack"
 	"lull.example/lull/internal/reader/symbols"
 )
 
@@ -211,5 +212,13 @@ func (r *runner) describeEdge() string {
 			return does + r.whereIn(frames) + ", in " + symbols.DisplayName(callee.Name)
 		}
 	}
+	if i := slices.IndexFunc(frames, isOfLibrary); i >= 0 && r.ownDepth(frames) < 0 {
+		return does + " in " + symbols.DisplayName(frames[i].Func.Name)
+	}
 	return does + r.whereIn(frames)
+}
+
+// isOfLibrary leaves out the packages that only do the synchronising.
+func isOfLibrary(f stack.Frame) bool {
+	return f.Func != nil && !isRuntime(f.Func.Package()) && !slices.Contains([]string{"sync", "sync/atomic", "internal/sync"}, f.Func.Package())
 }
