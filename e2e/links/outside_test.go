@@ -44,6 +44,34 @@ func TestTreeNamesTheServerAndTheQuery(t *testing.T) {
 	}
 }
 
+// The first query also connects, and shakes hands.
+func TestCheckpointsPassQueriesOverTLS(t *testing.T) {
+	program, postgres := rig.Program(rig.Lull(), source+"/clerk"), startPostgres(t)
+	f := rig.Start(t, fleettest.Config{Hosts: 1})
+	f.Admin.Do("break", "clerk", "main.go:19", "--snapshot", "--checkpoints")
+	rig.Must(f.Hosts[0].Launch("clerk", "clerk", program, postgres))
+	var hit api.Hit
+	rig.Until(t, "the hit is kept", func() bool {
+		if hits := rig.Ask[api.HitList](f.Admin, "hits").Hits; len(hits) > 0 {
+			hit = hits[0]
+		}
+		return hit.Kept
+	})
+	var lines []int
+	for hit.Line < 30 {
+		hit = rig.Ask[api.CopyStep](f.Admin, "next", "--hit", hit.ID).Hit
+		if lines = append(lines, hit.Line); hit.Note != "" {
+			t.Errorf("the step to line %d says: %s", hit.Line, hit.Note)
+		}
+	}
+	if got, want := fmt.Sprint(lines), "[20 21 22 23 24 25 26 22 23 24 25 26 22 23 24 25 26 22 28 29 30]"; got != want {
+		t.Errorf("the steps were to %s, want %s", got, want)
+	}
+	if got := f.Admin.Print("isTLS && sum == 54000", "--hit", hit.ID); got != "true" {
+		t.Errorf("the locals are:\n%s", f.Admin.Do("locals", "--hit", hit.ID))
+	}
+}
+
 func serve(t *testing.T, server *exec.Cmd) {
 	rig.Check(t, server.Start())
 	t.Cleanup(func() {
@@ -52,7 +80,7 @@ func serve(t *testing.T, server *exec.Cmd) {
 	})
 }
 
-// startPostgres returns the address of a server that is ready.
+// startPostgres returns the address of a server that is ready, and offers TLS.
 func startPostgres(t *testing.T) string {
 	found := rig.Must(filepath.Glob("/usr/lib/postgresql/*/bin"))
 	if len(found) == 0 {
@@ -75,7 +103,12 @@ func startPostgres(t *testing.T) string {
 		t.Fatalf("initdb: %v\n%s", err, out)
 	}
 	at := []string{"-h", "127.0.0.1", "-p", fmt.Sprint(address.Port())}
-	serve(t, command("postgres", append(at, "-D", data, "-k", "")...))
+	certify := exec.Command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=localhost", "-keyout", "server.key", "-out", "server.crt")
+	certify.Dir, certify.SysProcAttr = data, &as
+	if out, err := certify.CombinedOutput(); err != nil {
+		t.Fatalf("openssl: %v\n%s", err, out)
+	}
+	serve(t, command("postgres", append(at, "-D", data, "-k", "", "-l")...))
 	rig.Until(t, "PostgreSQL is ready", func() bool { return command("pg_isready", at...).Run() == nil })
 	return address.String()
 }

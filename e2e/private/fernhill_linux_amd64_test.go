@@ -74,7 +74,7 @@ func benchFernhill(b *testing.B, kind api.StepKind, start func(turn int) (group,
 				}
 			}
 		}
-		first, hasReplied := hit.ID, false
+		first, hasReplied, end := hit.ID, false, "the gateway's response"
 		for !hasReplied {
 			began := time.Now()
 			step, err := api.StepCopy.Call(b.Context(), c, api.CopyStepRequest{Scope: api.Scope{Hit: hit.ID}, Kind: kind})
@@ -86,7 +86,9 @@ func benchFernhill(b *testing.B, kind api.StepKind, start func(turn int) (group,
 			rig.Must(api.GetLocals.Call(b.Context(), c, api.LocalsRequest{Scope: api.Scope{Hit: hit.ID}}))
 			times = append(times, time.Since(began).Seconds()*1e3)
 			bases[hit.Basis]++
-			count("note", hit.Note)
+			if count("note", hit.Note); strings.Contains(hit.Note, "the steps skip") {
+				end = "the gateway's response, with a skip"
+			}
 			if *fernhillTrace {
 				fmt.Printf("%.1f ms %s %s %s %s | %s\n", times[len(times)-1], hit.Group, locationOf(hit), hit.Basis, hit.Edge, hit.Note)
 			}
@@ -95,7 +97,7 @@ func benchFernhill(b *testing.B, kind api.StepKind, start func(turn int) (group,
 			})
 		}
 		if hasReplied {
-			count("end", "the gateway's response")
+			count("end", end)
 		}
 		_, _ = api.Discard.Call(b.Context(), c, api.HitRequest{Hit: first}) // it may have had no snapshot
 	}

@@ -21,7 +21,7 @@ func TestMain(m *testing.M) { rig.Main(m) }
 
 // at returns the location of the till's line that has a mark.
 func at(mark string) string {
-	for _, file := range []string{"main.go", "tries.go", "known.go"} {
+	for _, file := range []string{"main.go", "tries.go", "known.go", "calls.go"} {
 		if before, _, found := strings.Cut(string(rig.Must(os.ReadFile("testdata/till/"+file))), "// at "+mark+"\n"); found {
 			return fmt.Sprint(file, ":", 1+strings.Count(before, "\n"))
 		}

@@ -45,6 +45,8 @@ type MarkedWork struct {
 	Series    token.Series    `json:"series"`
 	// Caller is the call that it answers, or zero.
 	Caller token.Link `json:"caller"`
+	// IsRequest says that it serves one. A caller that does not, as a client does not, needs no checkpoint.
+	IsRequest bool `json:"is_request,omitempty"`
 }
 
 // A SeriesRequest is from the agent of a pass that may become a snapshot. If its Work has a Series already, it shares that.
@@ -77,6 +79,8 @@ type CheckpointGrant struct {
 	// Wait names this wait, for PutCheckpoint.
 	Wait  string        `json:"wait"`
 	Limit time.Duration `json:"limit"`
+	// Declined, if it is not empty, says why this goroutine is to have no checkpoints, though others still may. It reports its wait as usual.
+	Declined string `json:"declined,omitempty"`
 }
 
 // A CheckpointCopy ends a wait. It comes twice for a checkpoint: at once with neither Image nor Lacks, and then with one of those.

@@ -110,7 +110,7 @@ func (t *Taker) mark(ctx context.Context, m *members.Member, chain token.Chain, 
 func workOf(m *members.Member, chain token.Chain, marked []token.Follower) hostapi.MarkedWork {
 	work := hostapi.MarkedWork{Incarnation: m.Incarnation, Goroutine: marked[0].Goroutine, Series: marked[0].Series}
 	if !chain.Unproven && chain.Request.ID != 0 {
-		work.Caller = chain.Token.Caller
+		work.Caller, work.IsRequest = chain.Token.Caller, true
 	}
 	return work
 }
@@ -287,7 +287,11 @@ func (t *Taker) Take(p *parked.Thread) {
 		_ = f.End(m.Local) // it fails only if that has ended, as does the next
 		return
 	}
-	_ = f.Answer(m.Local, f.Passes+passes+1)
+	if w.grant.Declined != "" {
+		_, err = f.End(m.Local), errors.New(w.grant.Declined)
+	} else {
+		_ = f.Answer(m.Local, f.Passes+passes+1)
+	}
 	waited := min(t.waited(p), max(w.grant.Limit, m.CheckpointPark()))
 	p.Release()
 	t.lastTaken.Store(t.Real())
@@ -355,8 +359,12 @@ type asking struct {
 	grant    hostapi.CheckpointGrant
 }
 
-// finishing is the part of a wait that is kept for the copy itself, after the runs.
-const finishing = 5
+const (
+	// finishing is the least part of a wait that is kept for the copy itself, after the runs.
+	finishing = 5
+	// longestRuns, in members.CheckpointPark, keeps one long stretch of computing from taking all of a request's time.
+	longestRuns = 2
+)
 
 func (t *Taker) ask(p *parked.Thread, request hostapi.CheckpointRequest) *asking {
 	w, trapped := &asking{answered: make(chan struct{})}, time.Now().Add(-request.Waited)
@@ -371,7 +379,10 @@ func (t *Taker) ask(p *parked.Thread, request hostapi.CheckpointRequest) *asking
 		if more := limit - park; more > 0 {
 			p.Member.Traps.ExtendBy(p.Hit, more)
 		}
-		w.deadline.Store(new(trapped.Add(limit - limit/finishing)))
+		if w.grant.Declined != "" {
+			limit = 0
+		}
+		w.deadline.Store(new(trapped.Add(min(limit-limit/finishing, longestRuns*park))))
 	}()
 	return w
 }

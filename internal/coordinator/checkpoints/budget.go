@@ -22,8 +22,8 @@ type wait struct {
 
 // Parts of the total.
 const (
-	// eachPart keeps one long stretch of computing from taking all.
-	eachPart = 5
+	// eachPart keeps one busy host from taking all.
+	eachPart = 3
 	// reservePart is for the goroutines that have yet to hear that the checkpoints have ended. Each waits once more, to be told.
 	reservePart = 10
 )
@@ -53,9 +53,23 @@ func (b *budget) add(from time.Time, limit time.Duration) *wait {
 	return w
 }
 
+func (b *budget) left(at time.Time) time.Duration { return b.total - b.total/reservePart - b.spent(at) }
+
+// affords reports whether there is time for some more waits that are like those so far. The first is the snapshot's, and like no other.
+func (b *budget) affords(count int, at time.Time) bool {
+	lengths := []time.Duration{leastWait}
+	for _, w := range b.waits[min(1, len(b.waits)):] {
+		if !w.isOpen {
+			lengths = append(lengths, w.length)
+		}
+	}
+	slices.Sort(lengths)
+	return b.left(at) >= time.Duration(count)*lengths[(len(lengths)-1)/2]
+}
+
 // grant allows a wait, with its limit as its length. It returns nil if there is no time left for one.
 func (b *budget) grant(from time.Time) *wait {
-	left := b.total - b.total/reservePart - b.spent(from)
+	left := b.left(from)
 	if left < leastWait {
 		return nil
 	}

@@ -91,7 +91,7 @@ func (c *Service) seriesOf(mark token.Series) *series {
 
 // newSeries returns one that is closed already if no mark is free.
 func (c *Service) newSeries(wait time.Duration) *series {
-	s := &series{began: time.Now(), budget: budget{total: wait}, processes: map[uint64]bool{}}
+	s := &series{began: time.Now(), budget: budget{total: wait}, processes: map[uint64]bool{}, owed: map[token.Link]bool{}}
 	for range c.byMark {
 		if c.last = (c.last + 1) % len(c.byMark); c.byMark[c.last] == nil {
 			s.mark, c.byMark[c.last] = token.FirstSeries+token.Series(c.last), s
@@ -173,6 +173,9 @@ func (c *Service) follow(s *series, in hosts.Resident, work hostapi.MarkedWork) 
 		if work, err = hosts.Ask(ctx, hostapi.MarkCaller, in, hostapi.CallerMark{Link: link, Series: s.mark}); err != nil {
 			break // a step that returns there says that it has no checkpoint
 		}
+		if work.IsRequest {
+			c.change(func() { s.owed[link] = true })
+		}
 	}
 	c.change(func() { s.workEnded(api.Process{}, nil) })
 	go func() {
@@ -237,7 +240,7 @@ func (c *Service) AskCheckpoint(ctx context.Context, request hostapi.CheckpointR
 			return
 		}
 		grant = c.expect(s, w, e)
-		if !request.Answers.IsZero() {
+		if grant.Declined = e.declined; !request.Answers.IsZero() && e.declined == "" {
 			e.awaited++
 			go c.copyCaller(e, request.Answers)
 		}

@@ -18,6 +18,8 @@ type series struct {
 	entries []*entry
 	// processes are those that the request is known to be in. A mark that comes from any other is a stale one.
 	processes map[uint64]bool
+	// owed has the calls that the request is inside. The end of each needs a checkpoint.
+	owed map[token.Link]bool
 	// hits counts the passes that want it, and works the parts of the request that have yet to end.
 	hits, works int
 	// isClosed says that it takes no more checkpoints, and end why not, unless the request has ended.
@@ -31,6 +33,8 @@ type entry struct {
 	image, caller snapshot.Stored
 	// awaited counts those two that have yet to come.
 	awaited int
+	// declined says why it is not to be taken, if so.
+	declined string
 }
 
 // take reports whether a report of its wait is the last.
@@ -66,13 +70,21 @@ func (s *series) ask(in api.Process, request hostapi.CheckpointRequest, now time
 		s.close(fmt.Sprintf("its checkpoints end in %s, since a request has at most %d", in.Name, snapshot.MaxCheckpoints))
 		return nil, nil
 	}
-	w := s.grant(now.Add(-request.Waited))
+	trapped := now.Add(-request.Waited)
+	w := s.grant(trapped)
 	if w == nil {
 		s.close(fmt.Sprintf("its checkpoints end in %s, after %d, since more would delay the request by over %v", in.Name, len(s.entries), s.total))
 		return nil, nil
 	}
 	e := &entry{Checkpoint: snapshot.Checkpoint{Member: snapshot.Member{Process: in}, Progress: request.Progress, Answers: request.Answers}, awaited: 1}
 	s.entries, s.processes[in.Incarnation] = append(s.entries, e), true
+	switch delete(s.owed, request.LastCall); {
+	case request.Answers.IsZero():
+	case s.affords(len(s.owed)+3, trapped): // with its own two, and the end of a call that it makes
+		s.owed[request.Answers] = true
+	default: // since steps can pass over a callee, but not over the way back
+		e.declined = fmt.Sprintf("the rest of the %v that a request may wait was kept for its way back", s.total)
+	}
 	return e, w
 }
 

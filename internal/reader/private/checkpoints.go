@@ -75,13 +75,20 @@ func (r *runner) nextOf(g uint64) (_ *snapshot.Checkpoint, passes uint32) {
 	}), own.Passes
 }
 
-// isAtCheckpoint is for a copy that has just made a pass. It reports whether the goroutine that is followed took one there.
+// isAtCheckpoint is for a copy that has just made a pass. It reports whether the goroutine that is followed took one there,
+// or has ended and woken another that did.
 func (r *runner) isAtCheckpoint() bool {
-	if r.follows == 0 || r.copy.G() != r.follows {
+	if r.follows == 0 {
 		return false
 	}
-	next, passes := r.nextOf(r.follows)
-	return next != nil && next.Passes == passes
+	if next, passes := r.nextOf(r.copy.G()); next == nil || next.Passes != passes {
+		return false
+	}
+	if r.copy.G() == r.follows {
+		return true
+	}
+	frames, _ := r.framesOf(r.follows)
+	return len(frames) == 0
 }
 
 // returnTo returns the checkpoint at which a call ended in its caller, or nil.
@@ -164,7 +171,10 @@ func (w *walker) readCheckpoint(number int) lender {
 // whyNoCheckpoint ends a sentence that says what the copy lacks.
 func (r *runner) whyNoCheckpoint() string {
 	all := r.Checkpoints
-	missed := slices.IndexFunc(r.later(), func(c snapshot.Checkpoint) bool { return c.Gap != "" })
+	missed := slices.IndexFunc(r.later(), func(c snapshot.Checkpoint) bool { return c.Gap != "" && c.Process.Incarnation == r.Incarnation })
+	if missed < 0 && all.End == "" {
+		missed = slices.IndexFunc(r.later(), func(c snapshot.Checkpoint) bool { return c.Gap != "" })
+	}
 	switch {
 	case r.basis == api.WhatIf:
 		return "what the real request met there is no answer to your `set`. Use `back` to take that back"

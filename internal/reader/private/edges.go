@@ -108,6 +108,9 @@ func (g *guide) classify(pc uint64) *instruction {
 		}
 		return in
 	}
+	if g.checkpoint != 0 && at != compiled.Entry && endsWithPass(compiled.Name) {
+		return in
+	}
 	for _, call := range slices.Backward(in.calls) {
 		if in.always = describeLibraryCall(call.Func); in.always != "" {
 			return in
@@ -120,6 +123,11 @@ func (g *guide) classify(pc uint64) *instruction {
 		}
 	}
 	return in
+}
+
+// endsWithPass reports whether a function of package sync has nothing left to do at its checkpoint. A copy that begins elsewhere meets its entry first.
+func endsWithPass(function string) bool {
+	return function == "sync.lullPass" || strings.HasPrefix(function, "sync.(*WaitGroup).Wait") || function == "sync.(*Cond).Wait"
 }
 
 func isRuntime(path string) bool {

@@ -105,10 +105,13 @@ func (r *runner) goOn(leg *inspect.Leg, plan hostapi.LegPlan, kind api.StepKind,
 	}
 	next, passes := r.nextOf(g)
 	if next == nil {
-		if err := r.mayBePending(); err != nil || failure != nil {
+		if err := r.mayBePending(); err != nil {
 			return nil, errors.Join(failure, err)
 		}
-		return nil, cannotGoOn(r.whyIdle(g))
+		if failure == nil {
+			failure = cannotGoOn(r.whyIdle(g))
+		}
+		return r.skipToCaller(failure)
 	}
 	before := r.seamAt(g, r.basis == api.Predicted)
 	switch isRunning := r.copy.G() == g; {
@@ -128,6 +131,16 @@ func (r *runner) goOn(leg *inspect.Leg, plan hostapi.LegPlan, kind api.StepKind,
 		}
 		return r.stepAfresh(kind)
 	})
+}
+
+// skipToCaller is for a handler that can go no further, and has no later checkpoint. It returns the failure unless its caller has one.
+func (r *runner) skipToCaller(failure error) (*position, error) {
+	back := r.returnTo(r.caller)
+	if back == nil || r.stays {
+		return nil, failure
+	}
+	r.note = join(r.note, fmt.Sprintf("the steps skip the rest of this request in %s, since %s", r.Name, strings.TrimPrefix(failure.Error(), cannotGoOnText)))
+	return r.resume(back, func(caller *runner) (*position, error) { return caller.stepAfresh("") })
 }
 
 // waitsForLock is for a goroutine that does not run. The real one took no checkpoint after such a wait.
