@@ -26,7 +26,7 @@ func (h *Host) Dip(freeze, seen int64) bool {
 	if !h.Synced() || h.IsPromised() || isRamping || length > min(freeze, longest) {
 		return false
 	}
-	h.dipEnd = max(h.dipEnd, now+min(freeze, longest))
+	h.dipEnd = max(h.dipEnd, now+min(freeze+freeze/2, longest)) // a freeze may begin late, and take longer
 	page.Update(h.planner)
 	return true
 }

@@ -91,7 +91,7 @@ func (a *Copies) beginFork(m *members.Member, plan forkPlan) error {
 			return err
 		}
 	}
-	if plan.time > seenFork && !a.Dip(plan.time, seenFork) {
+	if plan.time > seenFork && !a.Dip(plan.time, seenFork) && plan.time > plainFork {
 		return fmt.Errorf("%.0wits host's clock could not hide a fork of %d ms just then", errPastPace, plan.time.Milliseconds())
 	}
 	return nil

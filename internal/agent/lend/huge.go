@@ -22,10 +22,12 @@ import (
 // See journal/large-forks.md.
 
 const (
-	// seenFork is the most of a fork that a process may see. Its clock hides the rest, up to longestFork.
-	seenFork, longestFork = 4 * time.Millisecond, 14 * time.Millisecond
+	// A process's clock hides what a fork takes beyond seenFork, up to longestFork. One of up to plainFork goes ahead even if that cannot be done.
+	// They leave a millisecond for the rest of the freeze.
+	seenFork, plainFork = 3 * time.Millisecond, 4 * time.Millisecond
+	longestFork         = 4 * seenFork // since the clock keeps a quarter of its rate
 	// These are what a fork takes for a table of 512 entries, for a small page, and for a part of a huge page that has been split.
-	tableTime, smallPageTime, splitPageTime = 3 * time.Microsecond, 90 * time.Nanosecond, 25 * time.Nanosecond
+	tableTime, smallPageTime, splitPageTime = 3 * time.Microsecond, 115 * time.Nanosecond, 35 * time.Nanosecond
 	// collapseTime is the agent's CPU time for one huge page.
 	collapseTime = 700 * time.Microsecond
 
@@ -119,7 +121,7 @@ func (t *heaps) areWanted() bool {
 
 // forkTime estimates how long a member's fork would take now. Only a large one's page tables are read for that.
 func (t *heaps) forkTime(m *members.Member, now proc.Footprint) time.Duration {
-	if most := (heapState{}).forkTime(now, now.PageTables*512); most <= seenFork {
+	if most := (heapState{}).forkTime(now, now.PageTables*512); most <= plainFork {
 		return min(most, heapState{}.forkTime(now, now.Written))
 	}
 	return t.of(m).forkTime(now, dump.SmallBytes(m.PID))
@@ -191,7 +193,7 @@ func (a *Copies) needsCollapse(m *members.Member) bool {
 	case !isSplit && time.Since(h.collapsed) < tidyDelay: // so what is left cannot be collapsed
 		return false
 	}
-	return a.heaps.forkTime(m, proc.FootprintOf(m.PID)) > seenFork
+	return a.heaps.forkTime(m, proc.FootprintOf(m.PID)) > plainFork
 }
 
 // collapse stops at the member's next fork, since a collapse of pages that a fork shares would double them.
