@@ -12,6 +12,8 @@ const (
 	leastSeconds, keptSeconds = 5, 30
 	// faultSeconds are left out, the worst first. One stalled or restarted agent holds the clock for about as long.
 	faultSeconds = 3
+	// mostExcess is how many seconds a cheap fleet may lose beyond cheapLoss, over any length of time. Two faults fit, and frequent ones do not.
+	mostExcess = 2 * faultSeconds
 	// firstProof is for how many seconds a costly fleet must lose under half of cheapLoss. They fit in one window.
 	firstProof, longestProof = 7, 240
 )
@@ -22,6 +24,7 @@ const (
 type gauge struct {
 	isCostly bool
 	losses   []float64 // the share that each of the last seconds lost, since the last verdict
+	excess   float64   // the seconds that it has lost beyond cheapLoss, and not made up since
 	good     int       // seconds in a row that lost next to nothing
 	returns  int
 
@@ -42,14 +45,15 @@ func (g *gauge) add(elapsed, lost time.Duration, isExcused bool) {
 	}
 	g.elapsed, g.lost, g.wasExcused = 0, 0, false
 	g.losses = append(g.losses[max(0, len(g.losses)+1-keptSeconds):], loss)
+	g.excess = max(0, g.excess+loss-cheapLoss)
 	if g.good++; loss > cheapLoss/2 {
 		g.good = 0
 	}
 	switch {
-	case !g.isCostly && g.isMeasured() && g.usualLoss() > cheapLoss:
+	case !g.isCostly && (g.excess > mostExcess || g.isMeasured() && g.usualLoss() > cheapLoss):
 		g.isCostly, g.good = true, 0
 	case g.isCostly && g.good >= min(firstProof<<min(g.returns, 8), longestProof):
-		g.isCostly, g.losses = false, make([]float64, firstProof)
+		g.isCostly, g.excess, g.losses = false, 0, make([]float64, firstProof)
 		g.returns++
 	}
 }

@@ -178,7 +178,7 @@ func (s *Service) Warning(id int, intent hostapi.Intent) string {
 	if !intent.CanStop() {
 		return ""
 	}
-	instead := "its hits are snapshots, and do not stop the fleet"
+	instead := "its hits are snapshots, unless the fleet becomes ready for stops"
 	if intent.Snapshot && intent.Record == 0 {
 		instead = "its snapshots are taken with no pause"
 	}

@@ -259,3 +259,15 @@ func BenchmarkWaiting(b *testing.B) {
 		})
 	}
 }
+
+// Any 30 s of this fleet look like one fault, yet it stays far from 0.98.
+func TestAFleetThatStallsAgainAndAgainIsNotKeptReady(t *testing.T) {
+	t.Parallel()
+	script := sim.Script{Hosts: 5, Length: 601 * sec}
+	for at := 10 * sec; at < script.Length; at += 33 * sec {
+		script.Steps = append(script.Steps, sim.Step{At: at, Op: sim.Stall, Host: 2, For: 2 * sec})
+	}
+	if rate := run(t, script, false, tenWaitingStops).Rate(2, 600); rate < 0.98 {
+		t.Errorf("while stops wait, the rate is %.3f", rate)
+	}
+}

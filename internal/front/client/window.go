@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -19,8 +20,10 @@ const electionPatience = 5 * time.Second
 // A Window keeps the fleet ready for its user's stops while any of a client's requests is under way. It is safe for concurrent use.
 type Window struct {
 	Client *rpc.Client
-	// Tell says why a request waits, or why it will not stop the fleet. It is not told the same twice in a row.
+	// Tell says why a request waits, or why it may not stop the fleet. It is not told the same twice in a row.
 	Tell func(news string)
+
+	isAway atomic.Bool // the last request waited for a coordinator in vain, so the next ones do not
 
 	mu       sync.Mutex
 	requests int
@@ -39,12 +42,15 @@ func (w *Window) Enter(ctx context.Context) error {
 	}
 	request := api.ReadyRequest{Lease: w.lease}
 	w.mu.Unlock()
+	if w.isAway.Load() && !w.answers(ctx, request.Lease) {
+		return nil
+	}
 	for {
 		patient, cancel := context.WithTimeout(ctx, electionPatience+api.WatchPeriod)
 		reply, err := Retry(patient, w.Client, api.Ready, request)
 		isAway := err != nil && ctx.Err() == nil && (patient.Err() != nil || rpc.CodeOf(err) == rpc.Unavailable)
 		cancel()
-		switch {
+		switch w.isAway.Store(isAway); {
 		case isAway:
 			w.tell(api.ReadyReply{Refusal: "the coordinator does not answer"})
 			return nil
@@ -56,6 +62,14 @@ func (w *Window) Enter(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// answers asks once, and briefly, whether a coordinator is back.
+func (w *Window) answers(ctx context.Context, lease string) bool {
+	ctx, cancel := context.WithTimeout(ctx, api.LeasePeriod)
+	defer cancel()
+	_, err := api.Ready.Call(ctx, w.Client, api.ReadyRequest{Lease: lease, Renew: true})
+	return err == nil || ctx.Err() == nil && rpc.CodeOf(err) != rpc.Unavailable
 }
 
 // Leave says that a request is over.
@@ -95,7 +109,7 @@ func (w *Window) tell(reply api.ReadyReply) {
 	case reply.Awaits != "":
 		news = "Waiting to send: " + reply.Awaits + "."
 	case reply.Refusal != "":
-		news = "A hit will not stop the fleet, and will be a snapshot: " + reply.Refusal + "."
+		news = "A hit may be a snapshot, and not stop the fleet: " + reply.Refusal + "."
 	case reply.NoStops:
 		news = "You have no breakpoint that stops the fleet, so it needs no window."
 	}
