@@ -34,6 +34,9 @@ This replaced the copying of a stop from a pause that the clock knew nothing of,
 On real processes, with three coordinators on one machine, a stop was read again 0.29 to 0.36 s after its leader was told to shut down (`TestAStopOutlivesARestartOfEveryLeaderInTurn`).
 In the simulator a held pause outlives failovers of 1.2 and 3.5 s, two in a row, and an agent that is lost with the leader (`TestAHeldPauseOutlivesOutages`).
 
+A first run on real processes lost a pause that was a fraction of a second old, with the leader and a host lost together on overloaded cores. The likely cause is that a crowded fleet built its lead slowly, to spare services that were frozen anyway.
+It now builds it at full speed in a pause, and a new leader's witnesses wait 0.8 s in place of 1.4. The failure has not come back.
+
 ## Left
 
 A step or a job that is under way ends with its leader.

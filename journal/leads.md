@@ -24,6 +24,21 @@ In the simulator, on busy machines. "Far" is 56 idle ones, five of them 80 ms aw
 
 `TestFiftySixBusyHostsEngageInHalfASecond` gives 0.47 to 0.53 s over five seeds. The long lead alone lets a pause outlive a host or an agent that is away for 3 s, and a slow failover needs it as well as [inheritance](inherited-pauses.md).
 
+With all parts in place, and one seed each (`-run 'Outlives|Seldom|EveryTwo' -fleets 56,250,1000,far`):
+
+| | 56 | 250 | 1,000 | Far |
+|---|---|---|---|---|
+| Engaging, s | 0.53 | 0.51 | 0.70 | 2.29 |
+| Fleet seconds that a stop costs beyond its pause | 1.7 | 2.3 | 2.1 | 5.2 |
+| So the rate, with a stop every two minutes | 0.986 | 0.981 | 0.983 | 0.957 |
+| Seconds around a stop in which a host's loss ends it, in steps of 0.2 | 0.4 | 0.2 | 0.2 | 0 |
+| Longest wait to engage with such a loss, s | 1.5 | 1.6 | 2.0 | 2.8 |
+| Of ten kinds of outage, those that a pause of 10 s outlives | 10 | 10 | 10 | 10 |
+| A pause of 5 s | 9 | 5 | 6 | 10 |
+
+The last row is a miss. A step must stay under two tolerances, or a host that goes deaf ends over 15 ms from the rest. With rounds of about 20 ms, the lead then gains only about half a second each second.
+A younger pause still outlives a quick failover, and a host that is destroyed.
+
 ## What failed
 
 | Try | Result |

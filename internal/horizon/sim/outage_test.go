@@ -13,6 +13,7 @@ import (
 
 var (
 	fleetNames = flag.String("fleets", "12", "the fleets on which stops must outlive faults: numbers of busy machines, or far, with commas between")
+	age        = flag.Duration("age", 5*sec, "how old a pause is when an outage strikes it; a large fleet needs 10s to build its lead")
 	trials     = flag.Int("trials", 1, "how many seeds each of those gets")
 )
 
@@ -83,7 +84,7 @@ func TestAStopEveryTwoMinutesLeavesMostOfTheFleetsTime(t *testing.T) {
 	})
 }
 
-// An outage strikes a pause that is 5 s old, which must then last for some time more.
+// An outage strikes a pause, which must then last for some time more.
 type outage struct {
 	steps []Step
 	lasts time.Duration
@@ -108,7 +109,7 @@ func TestAHeldPauseOutlivesOutages(t *testing.T) {
 func (o outage) check(t *testing.T, s Script) {
 	var held []int64
 	onceEngaged(&s, func(w World) {
-		struck := 5*sec + time.Duration(s.Seed)*17*ms
+		struck := *age + time.Duration(s.Seed)*17*ms
 		w.After(100*ms, func() { w.Apply(Step{Op: Hit, Host: 1}) })
 		w.After(struck-ms, func() { held = slices.Clone(w.w.judge.clocks) })
 		for _, step := range o.steps {
