@@ -54,6 +54,22 @@ Hosts with small disks need no bucket: placement goes by free bytes, so others h
 | Real processes: a host destroyed and the leader killed at once | Two copies again after 6.3 s, of a few tens of MB | `TestStoredSnapshotsOutliveFaultsUnderLoad` |
 | A new leader takes up a day's 172,800 snapshots | 2.0 s and 158 MiB | `BenchmarkOpenADay` |
 
+## What still passes the leader
+
+The target was under 1% of the bytes, and it is **missed**. `bench/crowd` took 60 snapshots, ten services deep, of a small Fernhill of 25 processes on three hosts, and read each one's stack.
+
+| For each snapshot | MB |
+|---|---|
+| Heaps, as deltas | 0.56 |
+| Requests' own pages | 0.57 |
+| Segments on or through the leader | 0 |
+| All that the leader read, by `rchar` | 0.50 |
+
+That is 44% of these small snapshots, and would be 1% only of one of 50 MB. It was not broken down. The largest known part is the stack that is stored with the hit until the snapshot is safe: its ten images come from their hosts, and once more from the hit's.
+The way to end that is to commit a manifest with only the requests' own pages first, which takes a few milliseconds, and to add the heaps later. It is not built.
+
+At that size, a day of request pages at two snapshots a second is 3.1 GB on each of 64 hosts, with both copies.
+
 ## What went wrong
 
 - **The first leader kept every manifest in memory,** as the old one did. A day took 18.6 s and 1.8 GB to open, which no failover allows. It now keeps a summary, and reads a manifest when one is needed.

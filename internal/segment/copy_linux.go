@@ -53,7 +53,7 @@ func (s *Store) Copy(ctx context.Context, request CopyRequest) (reply Copied, _ 
 				reply.Unfetched, reply.IsCutOff = err.Error(), errors.Is(err, ErrUnreachable)
 				break
 			}
-			if err := s.grow(f, next.Offset+int64(len(frames))); err != nil {
+			if err := s.grow(id, f, next.Offset+int64(len(frames))); err != nil {
 				return Copied{}, err
 			}
 			if _, err := disk.WriteAt(frames, next.Offset); err != nil {

@@ -93,16 +93,20 @@ func (s *Store) Room() Room {
 	return Room{Used: s.used, Free: min(free, s.quota-s.used)}
 }
 
-// grow accounts for a file that is about to be written up to an offset.
-func (s *Store) grow(f *file, end int64) error {
+// grow accounts for a segment's file that is about to be written up to an offset.
+func (s *Store) grow(id ID, f *file, end int64) error {
 	free := statefile.Room(s.dir)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	spare := int64(0)
+	if id.Kind() == Heaps { // which leave the last fiftieth to requests' own pages and to hits
+		spare = max(0, min(s.quota, s.used+free)/50)
+	}
 	switch more := end - f.Size; {
 	case more <= 0:
-	case more > s.quota-s.used:
+	case more+spare > s.quota-s.used:
 		return fmt.Errorf("%w within its machine's quota of %.1f MiB", ErrFull, float64(s.quota)/(1<<20))
-	case more > free:
+	case more+spare > free:
 		return fmt.Errorf("%w on its machine's disk, of which lull leaves a reserve free", ErrFull)
 	default:
 		f.Size, s.used = end, s.used+more

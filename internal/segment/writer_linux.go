@@ -60,7 +60,7 @@ func (w *Writer) Append(blocks ...[]byte) ([]Extent, error) {
 		extents[i] = Extent{w.written.ID, end, int64(len(block) + Overhead)}
 		end = extents[i].End()
 	}
-	if err := w.store.grow(w.file, end); err != nil {
+	if err := w.store.grow(w.written.ID, w.file, end); err != nil {
 		return nil, err
 	}
 	w.frames = w.frames[:0]

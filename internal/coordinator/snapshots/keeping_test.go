@@ -103,6 +103,26 @@ func TestUnreadHeapsMakeRoomFirst(t *testing.T) {
 	}
 }
 
+func TestReadHeapsGoForTheirBasesButNotBecauseHostsLeft(t *testing.T) {
+	s, now := open(t, Limits{}), time.Now()
+	s.fake().capacity = 20 << 30
+	s.Expire(now)
+	expect := func(after, want string) {
+		now = now.Add(2 * defaultHeapLife)
+		if s.Expire(now); fmt.Sprint(withHeaps(s)) != want {
+			t.Errorf("after %s, the snapshots with heaps are %s", after, withHeaps(s))
+		}
+	}
+	putOnBase := func(hit string, size int64) { s.NoteRead(putHeap(s, hit, written(2<<30, written(size)))) }
+	putOnBase("a", 6<<30)
+	putOnBase("b", 6<<30)
+	s.fake().capacity = 1 << 30
+	expect("hosts left", "[a b]")
+	s.fake().capacity = 20 << 30
+	putOnBase("c", 1<<30)
+	expect("the disks filled", "[b c]")
+}
+
 func TestAHitSaysWhatHasBeenLost(t *testing.T) {
 	s := open(t, Limits{})
 	k := putHeap(s, "hit", written(10))

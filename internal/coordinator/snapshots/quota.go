@@ -110,8 +110,9 @@ type eviction struct {
 }
 
 const (
-	heapsForRoom = "it has only its request's own pages: its heaps, which nobody had read, made room for newer ones"
-	heapsExpired = "it has only its request's own pages: its heaps expired, since nobody had read them within %v"
+	heapsForRoom     = "it has only its request's own pages: its heaps, which nobody had read, made room for newer ones"
+	readHeapsForRoom = "it has only its request's own pages: its heaps made room for newer ones, since the hosts' disks were nearly full"
+	heapsExpired     = "it has only its request's own pages: its heaps expired, since nobody had read them within %v"
 )
 
 // dropHeaps needs s.mu.
@@ -236,22 +237,30 @@ func minTime(a, b time.Time) time.Time {
 	return a
 }
 
-// relieve follows the room that the disks really have, which the quota does not. Only unread heaps go for that, the oldest first. It needs s.mu.
+// relieve follows the room that the disks really have, which the quota does not: that leaves out the bases that only deltas need.
+// The oldest unread heaps go for that. Those that were read go only past nine tenths of the most room that the disks ever had, and so never because hosts left. It needs s.mu.
 func (s *Store) relieve(e *eviction) {
 	capacity, used := s.config.Segments.Room()
 	if quota := filledShare(capacity); s.hasDefaultQuota && quota > s.config.Bytes+s.config.Bytes/100 {
 		s.config.Bytes = quota
 		s.config.DB.Post(func(tx *store.Tx) { quotas.Put(tx, defaultKey, quota) }, func(error) {}) // the disk reports its own trouble
 	}
-	excess := used - filledShare(capacity)
+	freed := s.dropOldestHeaps(e, used-filledShare(capacity), heapsForRoom, (*entry).hasSpareHeaps)
+	if s.hasDefaultQuota {
+		s.dropOldestHeaps(e, used-freed-s.config.Bytes/5*6, readHeapsForRoom, func(k *entry) bool { return len(k.sum.Heaps) > 0 && !k.sum.NeedsHeaps })
+	}
+}
+
+// dropOldestHeaps needs s.mu.
+func (s *Store) dropOldestHeaps(e *eviction, excess int64, why string, mayGo func(*entry) bool) (freed int64) {
 	if excess <= 0 {
-		return
+		return 0
 	}
-	spare := slices.DeleteFunc(slices.Collect(maps.Values(s.byName)), func(k *entry) bool { return s.pending[k] || !k.hasSpareHeaps() })
-	slices.SortFunc(spare, compareAges)
-	for i := 0; i < len(spare) && excess > 0; i++ {
-		excess -= spare[i].size
-		s.dropHeaps(e, spare[i], heapsForRoom)
-		excess += spare[i].size
+	all := slices.DeleteFunc(slices.Collect(maps.Values(s.byName)), func(k *entry) bool { return s.pending[k] || !mayGo(k) })
+	slices.SortFunc(all, compareAges)
+	for i := 0; i < len(all) && freed < excess; i++ {
+		freed += all[i].sum.HeapBytes
+		s.dropHeaps(e, all[i], why)
 	}
+	return freed
 }
