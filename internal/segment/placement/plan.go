@@ -110,7 +110,7 @@ func (t *Table) isSettled(id segment.ID, e *entry, machines int) bool {
 		}
 		last = p
 	}
-	e.isStuck = false
+	e.isStuck, e.failures, e.tried = false, 0, nil
 	return true
 }
 
@@ -162,6 +162,7 @@ func (t *Table) plan(now time.Time, id segment.ID, places []*place) (fetches []F
 			if e.copying == nil {
 				e.copying = map[string]bool{}
 			}
+			delete(p.doomed, id) // a copy that its place no longer listed may still have been
 			e.copying[p.Name], p.incoming, fetches = true, p.incoming+f.size, append(fetches, f)
 		}
 	}
@@ -173,7 +174,7 @@ func (t *Table) plan(now time.Time, id segment.ID, places []*place) (fetches []F
 	}
 	e.failures, e.tried = 0, nil
 	for name, c := range e.Copies {
-		if p := t.places[name]; !slices.Contains(best, p) && p.isPresent() && !p.IsLeaving && !e.copying[name] && min(c.Size, e.Length) <= length {
+		if p := t.places[name]; !slices.Contains(best, p) && p.isPresent() && !p.IsLeaving && !e.copying[name] && !p.dropping[id] && min(c.Size, e.Length) <= length {
 			p.doomed[id] = true
 		}
 	}

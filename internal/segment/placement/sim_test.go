@@ -14,7 +14,7 @@ import (
 	"lull.example/lull/internal/segment"
 )
 
-var seeds = flag.Int("seeds", 150, "how many runs to simulate")
+var seeds, firstSeed = flag.Int("seeds", 150, "how many runs to simulate"), flag.Uint64("first-seed", 0, "the seed of the first")
 
 // A file is a copy as it really is. A damaged one has one bad byte, which a read does not get past.
 type file struct {
@@ -347,7 +347,7 @@ func (w *world) write(m *machine, id segment.ID, more int64) {
 	unpin = func() {
 		if now := m.files[id]; m.Session != session || now.pins == 0 {
 			return
-		} else if w.table != table || w.log[id].Safe >= f.size || w.needed[id] == 0 {
+		} else if w.table != table || w.log[id].Safe >= f.size || w.needed[id] < f.size {
 			now.pins--
 			m.files[id] = now
 		} else {
@@ -377,6 +377,11 @@ func (w *world) restart(m *machine, downtime time.Duration, meanwhile func()) {
 		if m.isDown, m.IsLeaving, m.serial, m.fence = false, false, w.fresh(), ""; m.Role == Host {
 			m.Session = w.fresh()
 		}
+		w.after(listPeriod, func() { // as its scrub does
+			for _, id := range slices.Sorted(maps.Keys(m.files)) {
+				m.notice(w, id)
+			}
+		})
 	})
 }
 
@@ -540,6 +545,25 @@ func (w *world) judgeAtRest() {
 	}
 }
 
+// judgeCalmDrain has a host leave a world at rest. Each of its segments must have two copies elsewhere at that moment.
+func (w *world) judgeCalmDrain() {
+	w.add(Host)
+	w.run(time.Second)
+	m := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.Role == Host && !m.isDown })]
+	for m.IsLeaving = true; w.failure == nil; w.run(time.Millisecond) {
+		w.setPlaces()
+		if owed, stuck := w.table.Owed(m.Name); owed == stuck {
+			break
+		}
+	}
+	w.forget(m)
+	for id, f := range m.files {
+		if w.stored[id] > 0 && f.isSound(w.stored[id]) && w.soundCopies(id) < Copies {
+			w.fail("%s left %v with %d copies", m.Name, id, w.soundCopies(id))
+		}
+	}
+}
+
 func simulate(seed uint64, planted flaw) error {
 	w := newWorld(seed, 1+int(seed%5), 1+2*int(seed/5%2), planted)
 	streams, faults := map[string]segment.ID{}, 0
@@ -559,12 +583,17 @@ func simulate(seed uint64, planted flaw) error {
 		w.run(2 * time.Second)
 	}
 	w.judgeAtRest()
+	w.judgeCalmDrain()
 	return w.failure
 }
 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
+	all := []uint64{926, 1764, 3089} // which have failed
 	for seed := range uint64(*seeds) {
+		all = append(all, *firstSeed+seed)
+	}
+	for _, seed := range all {
 		if err := simulate(seed, 0); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
