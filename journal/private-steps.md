@@ -32,7 +32,7 @@ comparing variables there passed 77% of the wrong ones. So a step is certain onl
 | Calls into the runtime | An edge, unless listed as pure | A list of those that are edges, where a missing one gives a wrong `happened` |
 | A bare `atomic.LoadInt64` | `lull build` notes its line. It compiles to a plain move, so nothing else shows it. | Calling every load of shared memory an edge |
 
-A checkpoint would be a third way for a copy to start, beside the hit and a caller that gets its reply: see `runner.start`.
+A [checkpoint](checkpoints.md) is a third way for a copy to start, beside the hit and a caller that gets its reply. The figures below are without those.
 
 ## What went wrong
 

@@ -8,6 +8,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -16,11 +17,16 @@ func (f till) checkpointed(mark, target string) (hit api.Hit, answer string) {
 	f.T.Helper()
 	set := rig.Ask[api.Breakpoint](f.User, "break", "front", at(mark), "--snapshot", "--checkpoints")
 	answer = f.get("front", target)
-	rig.Until(f.T, "the hit is stored", func() bool {
-		hit = awaitHit(f.T, f.API(), set.ID)
+	return awaitStored(f.T, f.API(), set.ID), answer
+}
+
+// awaitStored is awaitHit for a hit whose note says what became of its checkpoints.
+func awaitStored(t testing.TB, c *rpc.Client, breakpoint int) (hit api.Hit) {
+	rig.Until(t, "the hit is stored", func() bool {
+		hit = awaitHit(t, c, breakpoint)
 		return !hit.Storing
 	})
-	return hit, answer
+	return hit
 }
 
 func TestCheckpointsPassCallsAndEnterCallees(t *testing.T) {
@@ -123,4 +129,23 @@ func TestCheckpointsKeepToGroupsAndMasksAndOutliveTheFleet(t *testing.T) {
 	f.fleet.Close()
 	stranger := rig.User{Client: fleettest.Client{Binary: f.Binary, Home: filepath.Join(f.fleet.Dir, "nowhere")}, T: t}
 	has(t, stranger.Do("open", file, "print", "total", "--hit", deep), "129")
+}
+
+func TestALiveSetInACalleeEndsWhatHappened(t *testing.T) {
+	t.Parallel()
+	f := startTill(t, "--debug-main")
+	first, _ := f.checkpointed("front-call", "/buy?grams=7")
+	over := f.step(first.ID, "next").Hit
+	equal(t, "before the set, the basis", over.Basis, api.Happened)
+	admin, answer := f.fleet.Admin, make(chan string, 1)
+	admin.Do("break", "back", at("label"), "--times", "1")
+	go func() { answer <- f.get("back", "/price") }()
+	admin.Wait()
+	admin.Do("set", "o.Grams = 7")
+	admin.Do("continue")
+	<-answer
+	file := filepath.Join(f.fleet.Dir, "set.lull")
+	f.Do("save", "--hit", first.ID, file)
+	has(t, f.Do("next", "--hit", first.ID), "a later `set`")
+	has(t, f.Do("open", file, "next", "--hit", first.ID), "a later `set`")
 }

@@ -63,7 +63,7 @@ func benchFernhill(b *testing.B, kind api.StepKind, start func(turn int) (group,
 		spec := api.BreakpointSpec{Snapshot: true, Checkpoints: !*fernhillPlain}
 		spec.Group, spec.Location = start(turn)
 		set := rig.Must(api.Break.Call(b.Context(), c, spec))
-		hit := awaitHit(b, c, set.ID)
+		hit := awaitStored(b, c, set.ID)
 		_, _ = api.Clear.Call(b.Context(), c, api.ClearRequest{ID: set.ID}) // it has mostly cleared itself
 		for _, s := range rig.Must(api.GetSnapshots.Call(b.Context(), c, api.None{})).Snapshots {
 			if s.Hit.ID == hit.ID {

@@ -21,6 +21,8 @@ type Checkpoints struct {
 	End       string `json:"end,omitempty"`
 	// Delay is how long the request waited, for these and for the snapshot.
 	Delay time.Duration `json:"delay,omitempty"`
+	// Lasted is the time from the hit to the last of them.
+	Lasted time.Duration `json:"lasted,omitempty"`
 	// ArePending says that the list may yet grow. No stored snapshot has it.
 	ArePending bool `json:"are_pending,omitempty"`
 }

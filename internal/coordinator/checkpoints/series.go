@@ -12,8 +12,9 @@ import (
 
 // A series is the checkpoints of one request. It does no I/O, and its Service's lock guards it.
 type series struct {
-	mark  token.Series
-	began time.Time
+	mark token.Series
+	// began and last are the times of its first hit and its last checkpoint.
+	began, last time.Time
 	budget
 	entries []*entry
 	// processes are those that the request is known to be in. A mark that comes from any other is a stale one.
@@ -77,7 +78,7 @@ func (s *series) ask(in api.Process, request hostapi.CheckpointRequest, now time
 		return nil, nil
 	}
 	e := &entry{Checkpoint: snapshot.Checkpoint{Member: snapshot.Member{Process: in}, Progress: request.Progress, Answers: request.Answers}, awaited: 1}
-	s.entries, s.processes[in.Incarnation] = append(s.entries, e), true
+	s.entries, s.processes[in.Incarnation], s.last = append(s.entries, e), true, now
 	switch delete(s.owed, request.LastCall); {
 	case request.Answers.IsZero():
 	case s.affords(len(s.owed)+3, trapped): // with its own two, and the end of a call that it makes

@@ -73,6 +73,7 @@ func (s *Share) Final(ctx context.Context, hold Hold) (all snapshot.Checkpoints)
 		defer s.service.mu.Unlock()
 		ready = s.series.entries[s.first:max(s.series.ready(), s.first)]
 		all = snapshot.Checkpoints{WereAsked: true, End: s.series.end, Delay: s.series.spent(time.Now()), ArePending: !s.series.isFinal()}
+		all.Lasted = max(s.series.last.Sub(s.series.began), 0)
 		return !all.ArePending
 	}
 	if !look() {

@@ -107,7 +107,7 @@ func (c *Service) privateScene(ctx context.Context, id string) (Scene, error) {
 // It also finds whether any of those steps can be said to have happened.
 func (s *Scene) prepareSteps(ctx context.Context) (err error) {
 	s.checkpoints = s.allCheckpoints(ctx)
-	if s.doubt, err = s.DoubtOf(s.withCheckpoints(*s.first())); err != nil {
+	if s.doubt, err = s.DoubtOf(s.first(), s.checkpoints); err != nil {
 		return err
 	}
 	s.groups = access.GroupsOf(ctx)

@@ -27,17 +27,21 @@ func (c *Service) noteSet(incarnation uint64) error {
 const longestStretch = time.Second
 
 // DoubtOf returns the edge at which all private steps from a moment begin, or "" if they can be said to have happened.
-// They cannot once a live `set` has changed one of its processes, nor while the real request is held where one still could.
-func (c *Service) DoubtOf(moment *snapshot.Moment) (string, error) {
+// They cannot once a live `set` has changed one of its processes or its checkpoints', nor while the real request is held where one still could.
+func (c *Service) DoubtOf(moment *snapshot.Moment, checkpoints snapshot.Checkpoints) (string, error) {
 	if c.SavedDoubt != "" {
 		return c.SavedDoubt, nil
 	}
 	// The holds come first. A `set` is noted before its hold ends, so it is seen one way or the other.
 	_, stops := c.parkedHits()
-	isHeld := len(c.Floor.State().Holds) > 0 && c.fleetTime().Sub(moment.Hit.Time) < longestStretch || slices.ContainsFunc(stops, func(stop *Stop) bool {
+	isHeld := len(c.Floor.State().Holds) > 0 && c.fleetTime().Sub(moment.Hit.Time) < checkpoints.Lasted+longestStretch || slices.ContainsFunc(stops, func(stop *Stop) bool {
 		return stop.At.Incarnation == moment.Incarnation && stop.Goroutine == moment.Hit.Goroutine
 	})
-	for _, member := range moment.Members {
+	members := slices.Clone(moment.Members)
+	for _, each := range checkpoints.List {
+		members = append(members, each.Member)
+	}
+	for _, member := range members {
 		last, err := lastSets.Load(c.DB, setKey(member.Process.Incarnation))
 		if err != nil || !last.IsZero() && !last.Before(moment.Hit.Time) {
 			return "may have met a later `set` in its process", err

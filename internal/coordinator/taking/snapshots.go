@@ -318,7 +318,7 @@ func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part 
 		return nil
 	}
 	for i := 0; i < len(kept.Moments) && part.Doubt == "" && request.Build == "" && request.Offset == 0; i++ {
-		if part.Doubt, err = c.Stacks.DoubtOf(&kept.Moments[i]); err != nil {
+		if part.Doubt, err = c.Stacks.DoubtOf(&kept.Moments[i], kept.Checkpoints); err != nil {
 			return part, err
 		}
 	}
