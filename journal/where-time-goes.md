@@ -53,3 +53,8 @@ None of 218 snapshots was whole, and no live stop got its turn. That calls for a
 
 **A wrong guess:** the leader's tunnel used 1.3 cores for the clock's grants, so its queue seemed to explain the slow commands. But round trips to the leader were shorter in the stops than in the control.
 The run also found [a bug in the client](bugs/slow-leader-mistaken-for-another.md).
+
+## The next question
+
+With forks, segments, windows, checkpoints and the stub's logpoints, does the same case keep 95% of its time, and what is slowest then?
+One machine cannot copy two real-sized snapshots a second. The hosts now get 6 cores, since 4 did not carry the control.

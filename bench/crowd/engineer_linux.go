@@ -65,29 +65,36 @@ func (e engineer) takeSnapshot(ctx context.Context, steps int) attempt {
 	return a
 }
 
-func (e engineer) try(ctx context.Context, a *attempt) error {
-	began := time.Now()
-	a.began = began
-	spec := api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Mine: true, Snapshot: true, Pause: e.pauses, Record: a.steps}
+// breakAndRead sets a breakpoint, sends a request that meets it, and reads the hit's stack.
+func (e engineer) breakAndRead(ctx context.Context, a *attempt, spec api.BreakpointSpec) (api.Hit, api.Stack, error) {
+	a.began = time.Now()
 	breakpoint, err := insist(ctx, api.Break, e.lull, spec)
 	if err != nil {
-		return err
+		return api.Hit{}, api.Stack{}, err
 	}
-	a.armed = time.Since(began)
+	a.armed = time.Since(a.began)
 	a.order = firstOrder + breakpoint.ID
 	senders.Store(strconv.Itoa(a.order), e.name)
 	hit, err := e.sendUntilHit(ctx, a, breakpoint.ID)
 	if err != nil {
-		return fmt.Errorf("no hit was listed: %w", err)
+		return hit, api.Stack{}, fmt.Errorf("no hit was listed: %w", err)
 	}
-	a.hit, a.host, a.listed = hit.ID, hit.Host, time.Since(began)
+	a.hit, a.host, a.listed = hit.ID, hit.Host, time.Since(a.began)
 	stack, err := insist(ctx, api.GetStack, e.lull, api.StackRequest{Hit: hit.ID, Detail: api.Detail{Locals: true}})
+	if err == nil {
+		a.read = time.Since(a.began)
+	}
+	return hit, stack, err
+}
+
+func (e engineer) try(ctx context.Context, a *attempt) error {
+	spec := api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Mine: true, Snapshot: true, Pause: e.pauses, Record: a.steps}
+	hit, stack, err := e.breakAndRead(ctx, a, spec)
 	if err != nil {
 		return err
 	}
-	a.read = time.Since(began)
 	err = a.checkOrder(ctx, e.lull)
-	a.printing = time.Since(began) - a.read
+	a.printing = time.Since(a.began) - a.read
 	switch {
 	case !stack.Snapshot:
 		return fmt.Errorf("the hit is a %s: %s", hit.Kind, hit.Note)

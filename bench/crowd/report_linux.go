@@ -150,10 +150,7 @@ func (r *result) printWalks(w io.Writer) {
 	bases, ends := tally{}, tally{}
 	for _, walk := range r.walks {
 		steps, services = append(steps, walk.steps...), append(services, float64(len(walk.services)))
-		switch {
-		case walk.start.read == 0:
-			ends.add("it had no snapshot: " + walk.start.flaw.Error())
-		case walk.end != nil:
+		if walk.end != nil {
 			ends.add(walk.end.Error())
 		}
 	}
@@ -162,6 +159,7 @@ func (r *result) printWalks(w io.Writer) {
 	}
 	fmt.Fprintf(w, "walks through a request\t%d, across %.0f services at the median\n", len(r.walks), fleettest.SpreadOf(services).Median)
 	ends.print(w, "  ended")
+	printSpread(w, "  break until its stack is read", r.walks, func(w walk) time.Duration { return w.start.read })
 	printSpread(w, "a step with its variables", steps, func(s step) time.Duration { return s.took })
 	bases.print(w, "  basis")
 }

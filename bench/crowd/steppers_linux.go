@@ -32,8 +32,9 @@ type step struct {
 // keepStepping walks through one request after another, until a time.
 func (e engineer) keepStepping(ctx context.Context, think time.Duration, until time.Time) (walks []walk) {
 	for time.Now().Before(until) && ctx.Err() == nil {
-		w := walk{start: e.takeSnapshot(ctx, 0)}
-		if w.start.read > 0 {
+		w := walk{start: attempt{owner: e.name}}
+		w.end = e.beginWalk(ctx, &w.start)
+		if w.end == nil {
 			w.end = e.stepOn(ctx, &w, think, min(walkLimit, time.Until(until)))
 		}
 		walks = append(walks, w)
@@ -42,11 +43,27 @@ func (e engineer) keepStepping(ctx context.Context, think time.Duration, until t
 	return walks
 }
 
-// stepOn presses `next` until the request ends, which takes it up through the callers.
+// beginWalk takes a snapshot with checkpoints in the gateway.
+func (e engineer) beginWalk(ctx context.Context, a *attempt) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptLimit)
+	defer cancel()
+	spec := api.BreakpointSpec{Group: "gateway", Location: "shipping.(*Service).acceptFreight", Mine: true, Snapshot: true, Checkpoints: true}
+	_, _, err := e.breakAndRead(ctx, a, spec)
+	if err != nil {
+		return fmt.Errorf("it had no snapshot: %w", err)
+	}
+	return nil
+}
+
+// stepOn steps into each callee until it is in the route's last, and then presses `next`, which takes it back up to the response.
 func (e engineer) stepOn(ctx context.Context, w *walk, think, length time.Duration) error {
 	for at, began := w.start.hit, time.Now(); time.Since(began) < length && fleettest.Sleep(ctx, think) == nil; {
 		pressed := time.Now()
-		hit, err := e.stepOnce(ctx, api.CopyStepRequest{Scope: api.Scope{Hit: at}, Kind: api.StepOver})
+		request := api.CopyStepRequest{Scope: api.Scope{Hit: at}, Kind: api.StepRemote}
+		if slices.Contains(w.services, "pricing") {
+			request.Kind = api.StepOver
+		}
+		hit, err := e.stepOnce(ctx, request)
 		if err != nil {
 			return err
 		}
