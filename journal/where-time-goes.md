@@ -58,3 +58,34 @@ The run also found [a bug in the client](bugs/slow-leader-mistaken-for-another.m
 
 With forks, segments, windows, checkpoints and the stub's logpoints, does the same case keep 95% of its time, and what is slowest then?
 One machine cannot copy two real-sized snapshots a second. The hosts now get 6 cores, since 4 did not carry the control.
+
+## After the redesigns: 4fc32459
+
+One run of the whole standard case, which was ended after 106 s. Its steppers now begin in the gateway, with checkpoints. Times are in ms. The rows of machines give each host's mean.
+
+| Phase | Limit | Half | 90% | Last, or slowest 1% | Up to the 90%, the time went to | Why the last were last |
+|---|---|---|---|---|---|---|
+| **Machines:** applying a change of breakpoints, of 66 | 0.1 | 10 | 15 | 59 | Computing: each writes all its orders again, as JSON | The same three hosts are last in all three rows. Two lost 2.0 and 2.6 of 6 cores to other machines, and one was the busiest. |
+| Forking a process, of 57 | 1 | 19 | 28 | 96 | Not split up | Likewise |
+| Storing its whole copy | 30: reading 150 MB once | 795 | 1,780 | 6,214 | Computing, at the pace of idle cores: half is tracing, and nearly half of all is reading `/proc/PID/mem` | Likewise |
+| **Requests:** `break` until armed | 5 | 477 | 875 | 1,853 | Waiting for the leader's one writer, at which a host's report took 233 | |
+| Armed until listed | 25 | 761 | 1,521 | 3,542 | The same writer, once for the count and again for the hit | |
+| Listed until its stack is read | 5 | 367 | 635 | 1,034 | Sending: the reader made 107,148 reads of hosts, for 15 GB | |
+| `break` until its stack is read | 35 | 1,691 | 3,149 | 4,493 | | 7 of the slowest 12 began within 5 s of the second live stop. |
+| A step with its variables | 5 | 38 | 107 | 429 | The leader's calls took 13 and 15, and the reader's step 8. | The reader, at 325 |
+| A live stop: `break` until armed; until shown; until read | 65; 25; 5 | | | 2,158; 194; 19, the worse of two | Engaging the horizon | |
+| **The fleet's clock,** apart from 4 s of live stops | 1 | 0.740 | | | The first 13 s ran at 0.3, after the waiting stops had been set. Each live stop had about 8 s at 0.25 around it. The brake took 7 s of the last minute. | |
+| The same with 250 engineers' snapshots, and no steppers or live stops | 1 | 1.000 | | | | |
+| Logpoint hits that had values | All | All of 5,401,663 | | | | |
+
+| In the standard case | Computing, cores | Sending; receiving, MB/s | Disk busy | Idle, cores | Taken by other machines |
+|---|---|---|---|---|---|
+| A host of 6 cores, median | 2.53: services 1.30, tunnels 0.80, agent 0.50 | 4.5; 2.3 | 3% | 3.3 | 0.09 |
+| The leader's machine, of 8 | 4.0: coordinator 1.8, reader 1.0, tunnels 1.1 | 13; 28 | 13%, at 55 MB/s | | 0.3 |
+| A host in the control | 2.53: services 1.63, tunnels 0.98, agent 0.01 | 1.4; 0.9 | 0% | 3.3 | 0.07 |
+
+186 of 222 snapshots had every heap whole, and none was lost. Each took 47 MB. Walks reached 4 of their 10 services at the median, since the checkpoints ran out of their 80 ms.
+The control had 19 aborts and 1.5 missed deadlines a second, the standard case 17 and 6.2, and snapshots without steppers 25 and 9.1. So **deadlines may be missed for lull's sake,** which one short run on unsteady machines cannot settle. There was no election.
+
+**Hosts are now mostly idle, and requests wait for the leader's writer.** It was busy for about half of the time, and half of that went to single hits: 100 logpoints on 57 hosts are thousands of slow streams, and only fast ones were batched.
+Changes of breakpoints queue behind it one at a time, since each waits for its commit under a lock, and each writes all the orders again. That costs a host only 1% of a core, so it was left until the writer is relieved.
