@@ -35,20 +35,21 @@ const (
 type Copies struct {
 	Lender
 	Helpers
-	ctx       context.Context
-	orders    *orders.Copy
-	governor  *governor.Governor
-	leases    leases
-	early     sync.Map // of what returns a *heldCopy, by earlyKey
-	glances   glances
-	forks     forkRoom
-	fitness   fitnesses
-	slowForks slowForks
-	heaps     heaps
-	histories histories
-	storing   pace
-	wroteAt   atomic.Int64 // when writing last made progress
-	ledSince  atomic.Int64 // as in the last welcome
+	ctx         context.Context
+	orders      *orders.Copy
+	governor    *governor.Governor
+	leases      leases
+	early       sync.Map // of what returns a *heldCopy, by earlyKey
+	glances     glances
+	forks       forkRoom
+	fitness     fitnesses
+	slowForks   slowForks
+	heaps       heaps
+	histories   histories
+	storing     pace
+	smallWrites atomic.Int32 // see pacer
+	wroteAt     atomic.Int64 // when writing last made progress
+	ledSince    atomic.Int64 // as in the last welcome
 
 	mu    sync.Mutex
 	bases map[baseKey]*base

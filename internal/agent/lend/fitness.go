@@ -91,16 +91,21 @@ func (r *forkRoom) count() int {
 	return len(r.forks)
 }
 
-// oldestOf returns when the oldest of a process's forks was made, if it has any.
-func (r *forkRoom) oldestOf(pid int) (made time.Time, hasForks bool) {
+// backlogOf returns the size of a process's forks in all, and the age of the oldest. The size is zero if it has none.
+func (r *forkRoom) backlogOf(pid int) (size int64, age time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for other := range r.forks {
-		if other.parent == pid && (!hasForks || other.made.Before(made)) {
-			made, hasForks = other.made, true
+		if other.parent == pid {
+			size, age = size+max(1, other.size), max(age, time.Since(other.made))
 		}
 	}
-	return made, hasForks
+	return size, age
+}
+
+func (r *forkRoom) hasForksOf(pid int) bool {
+	size, _ := r.backlogOf(pid)
+	return size > 0
 }
 
 // reserve makes room for a fork until free is called, or says why there is none.

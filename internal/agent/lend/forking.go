@@ -18,8 +18,8 @@ import (
 // These decide whether a member is forked.
 
 const (
-	// A process of over largeProcess is not forked again while an earlier fork has waited for longestBacklog.
-	largeProcess, longestBacklog = 96 << 20, 3 * time.Second
+	// A process of over largeProcess is not forked again while its earlier forks have over largestBacklog bytes, or one has waited for longestBacklog.
+	largeProcess, largestBacklog, longestBacklog = 96 << 20, 1 << 30, 3 * time.Second
 	// collapsePatience is how long a snapshot that holds no request waits for its process's first collapse.
 	collapsePatience = 3 * time.Second
 )
@@ -51,7 +51,7 @@ func (a *Copies) planFork(m *members.Member, isFrozen bool) (plan forkPlan, err 
 	if known.err != nil {
 		return plan, fmt.Errorf("it cannot be forked: %w", known.err)
 	}
-	oldest, hasForks := a.forks.oldestOf(m.PID)
+	backlog, age := a.forks.backlogOf(m.PID)
 	plan.footprint = footprint
 	plan.guard, plan.life = known.guard, known.guard.Life(known.guard.Headroom(known.spare, footprint))
 	plan.free, err = a.forks.reserve(m.PID, known, footprint)
@@ -64,7 +64,7 @@ func (a *Copies) planFork(m *members.Member, isFrozen bool) (plan forkPlan, err 
 		err = tooLarge(footprint)
 	case plan.time > longestFork && a.heaps.of(m).collapsed.IsZero():
 		err = errUncollapsed
-	case plan.time > longestFork, hasForks && footprint.Written > largeProcess && time.Since(oldest) > longestBacklog:
+	case plan.time > longestFork, footprint.Written > largeProcess && (backlog > largestBacklog || age > longestBacklog):
 		err = errPastPace
 	}
 	if err != nil {

@@ -183,10 +183,9 @@ func (a *Copies) collapseAll() {
 
 func (a *Copies) needsCollapse(m *members.Member) bool {
 	h := a.heaps.of(m)
-	_, hasForks := a.forks.oldestOf(m.PID)
 	isSplit := h.huge > 0 && h.forked.After(h.collapsed)
 	switch {
-	case hasForks, h.hasFailed && time.Since(h.collapsed) < failedRest:
+	case a.forks.hasForksOf(m.PID), h.hasFailed && time.Since(h.collapsed) < failedRest:
 		return false
 	case isSplit && h.wasted > h.huge/wastedShare && time.Since(h.forked) > tidyDelay:
 		return true
@@ -218,7 +217,7 @@ func (a *Copies) collapse(m *members.Member) {
 			break
 		}
 		a.awaitPace(a.ctx, collapseTime)
-		if _, hasForks := a.forks.oldestOf(m.PID); hasForks || a.ctx.Err() != nil {
+		if a.forks.hasForksOf(m.PID) || a.ctx.Err() != nil {
 			return
 		}
 		if err := freeze.Collapse(pidfd, addr); err == nil {

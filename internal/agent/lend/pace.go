@@ -97,9 +97,15 @@ func (a *Copies) awaitPace(ctx context.Context, work time.Duration) {
 	}
 }
 
-// pacer returns what one goroutine calls often while it works. That books the time since its last rest, and rests as the host's share demands.
-func (a *Copies) pacer(ctx context.Context) func() error {
-	const slice = 2 * time.Millisecond
+// pacer returns what the writing of a copy calls often, until done. That books the time since its last rest, and rests as the host's share demands.
+// A very large copy also gives way to smaller ones, or else every snapshot that touches its host would wait for it.
+func (a *Copies) pacer(ctx context.Context, size int) (pace func() error, done func()) {
+	const slice, veryLarge = 2 * time.Millisecond, 384 << 20
+	done = func() {}
+	if size < veryLarge {
+		a.smallWrites.Add(1)
+		done = func() { a.smallWrites.Add(-1) }
+	}
 	began := time.Now()
 	return func() error {
 		worked := time.Since(began)
@@ -107,8 +113,11 @@ func (a *Copies) pacer(ctx context.Context) func() error {
 			return nil
 		}
 		a.awaitPace(ctx, min(worked, 10*slice)) // the rest was a wait for the disk or a core
+		if size >= veryLarge && a.smallWrites.Load() > 0 {
+			notify.Sleep(ctx, 10*slice)
+		}
 		began = time.Now()
 		a.wroteAt.Store(began.UnixNano())
 		return ctx.Err()
-	}
+	}, done
 }

@@ -66,7 +66,9 @@ func (a *Copies) writeWhole(ctx context.Context, name string, c *heldCopy) (_ sn
 		if c.Lacks == "" { // or else its next copy would be a delta against only a part
 			history, done = a.histories.use(c.member)
 		}
-		c.written, unpin, err = c.Write(a.Segments, history, a.pacer(ctx))
+		pace, paced := a.pacer(ctx, c.Memory.Size())
+		defer paced()
+		c.written, unpin, err = c.Write(a.Segments, history, pace)
 		if done(); err != nil {
 			return snapshot.Stored{}, err
 		}

@@ -91,7 +91,7 @@ func (b *Backlog) Places() map[string]int {
 }
 
 // writtenAtOnce is how many copies a host writes at a time. So one large process keeps no other waiting.
-const writtenAtOnce = 3
+const writtenAtOnce = 4
 
 // A Host has the line of its copies that wait to be written.
 type Host struct {
