@@ -75,6 +75,7 @@ At that size, a day of request pages at two snapshots a second is 3.1 GB on each
 - **The first leader kept every manifest in memory,** as the old one did. A day took 18.6 s and 1.8 GB to open, which no failover allows. It now keeps a summary, and reads a manifest when one is needed.
 - **The simulation found a drop that raced a fetch.** A spare copy was dropped while a check of it was in flight, the check's late reply counted it again, and a real copy was then dropped as the spare. Two seeds of 200 showed it.
 - **At 1,500 seeds it found another.** A copy was marked for dropping again while its drop was in flight. That stale mark later deleted a new copy on the same place.
+- **At 4,000 seeds, a leaving host gave up too soon** on a segment whose fetches had failed long before. Failures are now forgotten when the places change.
 - **A first, weaker referee missed two of six planted flaws,** and that race. It asked only that no drop take the last copy. It now asks that none leave fewer than two, unless that segment has just lost one.
 - **A leaving host gave up at once** if no other place had been listed yet, as just after an election. It now waits for 5 s of that.
 - **Tests held snapshots back by halting the reader,** which no longer packs them. They now stall the hosts' disks with fanotify. A frozen file system would keep the agent from being killed.

@@ -589,7 +589,7 @@ func simulate(seed uint64, planted flaw) error {
 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	all := []uint64{926, 1764, 3089} // which have failed
+	all := []uint64{902, 926, 1764, 3089} // which have failed
 	for seed := range uint64(*seeds) {
 		all = append(all, *firstSeed+seed)
 	}

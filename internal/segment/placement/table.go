@@ -160,7 +160,7 @@ func (t *Table) SetPlaces(now time.Time, all []Place) {
 				t.setCopy(id, name, Copy{})
 			}
 		}
-		t.unplanned[id] = true
+		t.unplanned[id], e.failures, e.retryAt, e.isStuck = true, 0, time.Time{}, false // other places may do better
 	}
 }
 
