@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/token"
 )
 
@@ -127,4 +129,23 @@ func TestNoRequestIsRefusedForItsUsersOtherWindows(t *testing.T) {
 	}
 	r.ada.Do("continue")
 	r.awaitNoWindow()
+}
+
+// The host is far, so all three pass while the first one's snapshot is being taken, and long before its window is ready.
+func TestAMissedHitLeavesItsPlaceToTheNextPassAtOnce(t *testing.T) {
+	r := startRelays(t)
+	r.ada.Do("break", "back", "main.work", "--mine", "--times", "1")
+	r.awaitNoWindow()
+	r.Network.Set(r.Hosts[1].Name, fleettest.Conditions{Delay: 100 * time.Millisecond})
+	for _, reply := range []<-chan string{send(r.back+"/work", fromAda), send(r.back+"/work", fromAda), send(r.back+"/work", fromAda)} {
+		r.wantDone(reply)
+	}
+	rig.Until(t, "each pass is a hit that spends nothing", func() bool {
+		hits := rig.Ask[api.HitList](r.ada, "hits").Hits
+		return len(hits) == 3 && !slices.ContainsFunc(hits, func(hit api.Hit) bool { return !hit.Missed || !hit.LetGo })
+	})
+	rig.Until(t, "their window is ready", func() bool { return rig.Ask[api.Status](r.ada, "status").Clock.Engaged })
+	r.ada.Do("send", "--", "true")
+	r.wantStop(send(r.back+"/work", fromAda))
+	rig.Until(t, "the stop has used up the breakpoint", func() bool { return len(rig.Ask[api.BreakpointList](r.ada, "breakpoints").Breakpoints) == 0 })
 }

@@ -74,6 +74,8 @@ type visit struct {
 // begin sees a pass through. The plan is nil if the process has gone, and none was kept.
 func (v *visit) begin(plan *hostapi.Plan) {
 	v.record, v.hadGlance = v.hits.describe(v.Thread, v.intent, plan), v.glance != nil
+	// The count learns at once that such a snapshot spends nothing, or else no pass would be a hit while it is taken.
+	v.record.LetGo = v.hadGlance && v.missed != "" && v.intent.NeedsStop()
 	if v.Marks&trap.Faulted != 0 {
 		v.record = v.record.AsUndecided(v.Fault.Error())
 		v.record.FaultedOn = hitlog.ConditionKey(v.intent.Condition)

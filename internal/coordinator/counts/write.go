@@ -105,7 +105,10 @@ func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) e
 		n.book.Test = test
 		w.promised, w.kept = n.sortPromises(tx)
 		tally, _ := hitlog.Tallies.Get(tx, uint64(n.breakpoint))
-		n.book.Kept = tally.Kept() + len(w.promised)
+		n.book.Kept = tally.Kept()
+		for _, p := range w.promised {
+			n.book.Kept += placesOf(p.Record)
+		}
 		first(w)
 		w.run()
 		n.save(tx, w.touched, w.promised)
@@ -301,7 +304,7 @@ func (w *write) note(c *call) {
 func (w *write) recallUnstored(c *call) {
 	for _, record := range c.Unstored {
 		if _, isKnown := w.numberOf(record.ID); !isKnown {
-			w.book.Kept++
+			w.book.Kept += placesOf(record)
 			w.promised[record.ID] = promise{Host: c.host, Epoch: c.Report.Epoch, Record: record, Made: time.Now()}
 			promises.Put(w.tx, w.promiseKey(record.ID), w.promised[record.ID])
 		}
@@ -328,6 +331,7 @@ func (w *write) list(c *call, p hostapi.WaitingPass, number uint64, doubt string
 	record, place := p.Record, p.Record.Waits.Pass
 	record.Judgement, record.Doubt = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(number)}, cmp.Or(doubt, record.Doubt)
 	c.reply.Rulings[record.ID] = hostapi.CountRuling{Met: true, Number: number, Doubt: record.Doubt, IsEarly: p.Held && record.Doubt != ""}
+	w.book.Kept += placesOf(record) - 1 // the book has given it one
 	promised := promise{c.host, c.Report.Epoch, place, record, time.Now()}
 	if p.Held {
 		w.promised[record.ID] = promised
@@ -336,6 +340,14 @@ func (w *write) list(c *call, p hostapi.WaitingPass, number uint64, doubt string
 		w.listed[record.ID] = promised
 		w.hits = append(w.hits, hitlog.HostRecord{Host: c.host, Record: record})
 	}
+}
+
+// placesOf returns how many places a hit takes under --times.
+func placesOf(record hostapi.HitRecord) int {
+	if record.LetGo {
+		return 0
+	}
+	return 1
 }
 
 // next returns the first of a call's passes that can still be numbered, or nil.
