@@ -70,6 +70,13 @@ The way to end that is to commit a manifest with only the requests' own pages fi
 
 At that size, a day of request pages at two snapshots a second is 3.1 GB on each of 64 hosts, with both copies.
 
+## On 66 machines
+
+With 600 real-sized processes and 250 engineers, a snapshot stored 47 to 56 MB. It was safe 2 to 4 s after it could be read, at the median, and 20 to 24 s at the 99th percentile.
+Writing one process on its host took 0.6 to 0.8 s at the median and 7 s at the 99th, and a snapshot waits for its slowest. The second copies were not timed apart.
+
+Two waits were needless. `lull snapshots` waited 5 s for whoever was storing, and now waits only for its caller's. Locating a segment took 3.3 to 4.5 ms, where the leader checked its lead each time, and it no longer does. Neither was measured again there.
+
 ## What went wrong
 
 - **The first leader kept every manifest in memory,** as the old one did. A day took 18.6 s and 1.8 GB to open, which no failover allows. It now keeps a summary, and reads a manifest when one is needed.

@@ -105,7 +105,7 @@ func (c *coordinator) routes() http.Handler {
 	readerapi.GetAgenda.Handle(mux, limit, c.tickets.AsReader(admin), c.readers.GetAgenda)
 	readerapi.FindBuild.Handle(mux, limit, admin, c.readers.FindBuild)
 	readerapi.GetSource.Handle(mux, limit, admin, c.sources.GetSource)
-	readerapi.Locate.Handle(mux, limit, admin, c.segments.Locate)
+	readerapi.Locate.Handle(mux, limit, c.tickets.Needs(api.RoleAdmin), c.segments.Locate) // with no check of the lead, which takes a round trip: an old answer only fails a read
 	readerapi.GetBlock.Handle(mux, limit, admin, c.taking.GetBlock)
 	readerapi.GetBuild.Handle(mux, limit, admin, c.readers.GetBuild)
 

@@ -145,12 +145,12 @@ func (c *Service) GetSnapshots(ctx context.Context, _ api.None) (list api.Snapsh
 	return list, nil
 }
 
-// awaitReadable waits a while for the snapshots that can be read to be stored, and returns those that are not.
+// awaitReadable waits a while for the caller's own snapshots to be stored, since a busy fleet is always storing someone's. It returns all that can be read, and are not stored.
 func (c *Service) awaitReadable(ctx context.Context) (storing []*backlog.Readable) {
 	ctx, cancel := context.WithTimeout(ctx, listingPatience)
 	defer cancel()
 	for _, hit := range c.Backlog.Shown() {
-		if job := c.Floor.JobOf(hit); job != nil {
+		if job := c.Floor.JobOf(hit); job != nil && job.User == access.CallerOf(ctx).Name {
 			_, _ = job.Await(ctx) // one that has failed is not listed
 		}
 		if r := c.Backlog.Find(hit); r != nil {
