@@ -37,6 +37,10 @@ In the simulator a held pause outlives failovers of 1.2 and 3.5 s, two in a row,
 A first run on real processes lost a pause that was a fraction of a second old, with the leader and a host lost together on overloaded cores. The likely cause is that a crowded fleet built its lead slowly, to spare services that were frozen anyway.
 It now builds it at full speed in a pause, and a new leader's witnesses wait 0.8 s in place of 1.4. The failure has not come back.
 
+A stop that was to last ten minutes, through a killed leader, a destroyed host and a rolling restart each minute, was lost in its fifth. The new leader took a host for missing that had left the roster.
+Probes from its last spell as a follower had waited in its socket, with the fleet's old size. Only probes of its own session count now, and inheritance goes by the count in the last leader's grants (`TestAnOldCountOfHostsDoesNotEndAPause`).
+That run also showed the ramp shrinking with each handover, since an inherited pause counted as a young one.
+
 ## Left
 
 A step or a job that is under way ends with its leader.

@@ -142,6 +142,15 @@ func TestANewLeaderGoesOnWithAnEngagedHorizon(t *testing.T) {
 	}
 }
 
+// Agents hear late that a host has left, and a coordinator that leads again finds old probes in its socket.
+func TestAnOldCountOfHostsDoesNotEndAPause(t *testing.T) {
+	s := fleet(7, Link{}, armedBy+10*sec, Step{At: armedBy, Op: Hit, Host: 1}, Step{At: armedBy + sec, Op: Leave, Host: 7, For: time.Hour},
+		Step{At: armedBy + 2*sec, Op: Crash, For: sec})
+	if status := clean(t, s).Status; !status.Paused || !status.Confirmed || status.Inherited != 1 {
+		t.Errorf("%+v", status)
+	}
+}
+
 // A grant that is 100 ms late blocks no reader of the clock.
 func TestAClockCrawlsWhileAGrantIsLate(t *testing.T) {
 	s, stood := fleet(7, Link{}, 7*sec, Step{At: 5 * sec, Op: Stall, For: 100 * ms}), 0
