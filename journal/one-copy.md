@@ -47,7 +47,7 @@ Each chunk names its own coding and place. That is what the dump lacked: it had 
 | Keeping only the request's pages after an hour | A new image with fewer ranges and the same `Mapped`, so the rest reads as left out | |
 | Another architecture | Another name, and that architecture's registers in the same fields | No name means amd64. |
 
-None of these is built, and the code has no unused field for them. A coding or an architecture that this release does not know is refused by name. A segment's key would be ignored, so the release that adds it must raise the file's mark, as any change of a stored format does.
+Masks and deltas were later built as [layers](snapshot-layers.md). At the time none of these was, and the code has no unused field for them. A coding or an architecture that this release does not know is refused by name. A segment's key would be ignored, so the release that adds it must raise the file's mark, as any change of a stored format does.
 
 ## What is still two
 

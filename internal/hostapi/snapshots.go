@@ -135,8 +135,6 @@ type DumpRequest struct {
 	Step string `json:"step,omitempty"`
 	// IsGlanced says that the copy is to be made from the glance with its name.
 	IsGlanced bool `json:"is_glanced,omitempty"`
-	// ReadSoon says that the copy may be read before it is stored.
-	ReadSoon bool `json:"read_soon,omitempty"`
 	// StackLinks asks for the process's parts of the snapshot's stack: one for each call that it waits on. The zero link stands for the hit, or for G.
 	StackLinks []token.Link `json:"stack_links,omitempty"`
 }

@@ -64,6 +64,14 @@ func (t *moments) get(at hostapi.Moment) *moment {
 	return m
 }
 
+// addView takes what a host has sent ahead.
+func (m *moment) addView(view hostapi.View) {
+	m.add(view.Memory)
+	if view.Objects != nil && view.Objects.Index() == nil {
+		m.objects.Store(view.Objects)
+	}
+}
+
 func (m *moment) add(excerpt target.Excerpt) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -30,10 +30,7 @@ type remote struct {
 func (r *reader) newRemote(ctx context.Context, a *agent, incarnation uint64, view hostapi.View) *remote {
 	p := &remote{ctx: ctx, agent: a, view: view, memory: r.moments.get(hostapi.Moment{Incarnation: incarnation, Number: view.Moment})}
 	p.frozen = sync.OnceValues(func() ([]target.Frozen, error) { return ask(p, hostapi.Threads, p.memory.Moment) })
-	p.memory.add(view.Memory)
-	if view.Objects != nil && view.Objects.Index() == nil {
-		p.memory.objects.Store(view.Objects)
-	}
+	p.memory.addView(view)
 	return p
 }
 

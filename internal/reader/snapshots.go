@@ -86,7 +86,7 @@ func (r *reader) openOnHost(ctx context.Context, incarnation uint64, at readerap
 			err = c.image.Check()
 		}
 		c.memory = newMoment(hostapi.Moment{Incarnation: incarnation})
-		c.memory.add(view.Memory)
+		c.memory.addView(view)
 		return c, hostCopyBytes, err
 	})
 	if err != nil {

@@ -161,9 +161,13 @@ func (a *Copies) dumpFrozen(ctx context.Context, request hostapi.DumpRequest) (h
 	var parts []image.Part
 	var looking sync.WaitGroup
 	looking.Go(func() {
-		copied, err := during(a.Members, at, func(m *members.Member) ([]image.Part, error) { return stackParts(m, nil, r.hit, request), nil })
+		var objects *image.Memory
+		copied, err := during(a.Members, at, func(m *members.Member) (copied []image.Part, _ error) {
+			copied, objects = stackParts(m, nil, r.hit, request)
+			return copied, nil
+		})
 		if err == nil { // or else the whole copy fails too
-			parts = copied
+			parts, r.objects = copied, objects
 		}
 	})
 	c, err := a.leases.lendBest(request, at, func() (*heldCopy, error) {
@@ -184,17 +188,6 @@ func (a *Copies) dumpFrozen(ctx context.Context, request hostapi.DumpRequest) (h
 // dumped ends a Dump whose copy has been lent.
 func (a *Copies) dumped(c *heldCopy, r reading, stack []image.Part) hostapi.Dumped {
 	a.leases.update(r.request.Name, func(l *lease) { l.reading = r })
-	lookAhead := func() {
-		ahead := c.member.StacksAheadIn(c, hostapi.LookRequest{Start: r.request.Start, Follow: aheadSize}, hostapi.View{Hit: r.hit, Parked: c.still.Parked})
-		if c.Check() == nil {
-			a.leases.update(r.request.Name, func(l *lease) { l.ahead = ahead })
-		}
-	}
-	if r.request.IsGlanced {
-		lookAhead()
-	} else if r.request.ReadSoon { // the fleet need not wait, since it only saves round trips
-		go lookAhead()
-	}
 	return hostapi.Dumped{Build: target.BuildID(c.Build), Lacks: c.Lacks, NeedsPause: c.NeedsPause, Hit: r.hit, Stack: stack, Crowded: a.Spools.Crowded() || a.forks.count() > mostForks/4}
 }
 
@@ -255,16 +248,13 @@ func (a *Copies) dumpGlanced(request hostapi.DumpRequest) (hostapi.Dumped, error
 	}
 	var parts []image.Part
 	var copying sync.WaitGroup
-	copying.Go(func() { parts = g.stackParts(request) })
+	r := reading{request: request, hit: g.hit}
+	copying.Go(func() { parts, r.objects = g.stackParts(request) })
 	c, err := a.leases.lendBest(request, g.moment, func() (*heldCopy, error) { return a.hold(g.glimpse) })
-	defer copying.Wait()
-	if err != nil {
+	if copying.Wait(); err != nil {
 		return hostapi.Dumped{}, asFault(err)
 	}
-	reply := a.dumped(c, reading{request: request, hit: g.hit}, nil)
-	copying.Wait()
-	reply.Stack = parts
-	return reply, nil
+	return a.dumped(c, r, parts), nil
 }
 
 // hold makes a copy that reads a glimpse.

@@ -1,6 +1,7 @@
 package lend
 
 import (
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/snapshot/dump"
 	"lull.example/lull/internal/target"
@@ -58,7 +60,12 @@ type lease struct {
 type reading struct {
 	request hostapi.DumpRequest
 	hit     *target.Thread
-	ahead   target.Excerpt // what its stack is likely to need
+	objects *image.Memory // what its stack is likely to need, or nil
+}
+
+// lookAhead picks out the request's stacks in a copy, and some bytes of what their words may point to.
+func (r reading) lookAhead(c *heldCopy, from io.ReaderAt, follow int) target.Excerpt {
+	return c.member.StacksAheadIn(from, hostapi.LookRequest{Start: r.request.Start, Follow: follow}, hostapi.View{Hit: r.hit, Parked: c.still.Parked})
 }
 
 var errCopyGone = rpc.Errorf(rpc.NotFound, "its host no longer has the copy")

@@ -58,7 +58,7 @@ func (a *Copies) ownRanges(c *heldCopy, from io.ReaderAt, r reading) []image.Ran
 			})
 		}
 	}
-	for _, addr := range r.ahead.Addrs {
+	for _, addr := range r.lookAhead(c, from, aheadSize/2).Addrs {
 		memory.note(addr, target.BlockSize)
 	}
 	p, err := m.Copier()

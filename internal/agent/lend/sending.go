@@ -22,8 +22,19 @@ func (a *Copies) GetDump(_ context.Context, name string) (image.Image, error) {
 }
 
 func (a *Copies) LookAhead(_ context.Context, name string) (hostapi.View, error) {
-	_, r, err := a.leases.get(name)
-	return hostapi.View{Memory: r.ahead}, err
+	c, r, err := a.leases.get(name)
+	if err != nil {
+		return hostapi.View{}, err
+	}
+	follow := aheadSize
+	if r.objects != nil { // which are known, and no guess
+		follow /= 8
+	}
+	view := hostapi.View{Memory: r.lookAhead(c, c, follow), Objects: r.objects}
+	if c.Check() != nil { // the reader's next call finds out why
+		view.Memory = target.Excerpt{}
+	}
+	return view, nil
 }
 
 // Read reads a copy if the request names one, and otherwise the frozen member.

@@ -129,7 +129,7 @@ func (g *gathering) take(ctx context.Context, process hosts.Resident, request ho
 	if last, found := g.last.LoadAndDelete(id); found {
 		c.base = last.(*copied)
 	}
-	request.HasBuild, request.ReadSoon = g.Readers.Has(process.Build), g.isReadEarly()
+	request.HasBuild = g.Readers.Has(process.Build)
 	request.StackLinks = g.stackLinks(request.Start)
 	request.Name, request.Record, request.Follows = c.name, g.record, c.base != nil
 	g.walk.work.Go(func() {

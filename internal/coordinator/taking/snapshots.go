@@ -15,6 +15,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/delay"
+	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/builds"
@@ -246,9 +247,10 @@ type Service struct {
 	// Review is breakpoints.Service.ReviewSnapshot.
 	Review func(ctx context.Context, breakpoint int, groups []string, shortfall hostapi.Shortfall) (isRetaken bool)
 
-	copying   sync.Map // by hit, a channel that is closed once its snapshot can be read
-	sightings sync.Map // of *sighting, by name, until their verdicts
-	stacks    sync.Map // of image.Stack, by hit; see stackOf
+	copying   sync.Map           // by hit, a channel that is closed once its snapshot can be read
+	sightings sync.Map           // of *sighting, by name, until their verdicts
+	stacks    sync.Map           // of image.Stack, by hit; see stackOf
+	texts     memo.Cache[string] // of source files, by build and name
 	wholes    lastWholes
 	delays    delay.Ledger[hostapi.Work]
 }

@@ -1,7 +1,9 @@
 package taking
 
 import (
+	"cmp"
 	"context"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -47,8 +49,15 @@ func (t *taking) sources(kept *snapshots.Kept) snapshot.Sources {
 	}
 	sources := snapshot.Sources{}
 	for i, text := range reach.Each(wishes, func(w wish) string {
-		source, _ := stacks.ReadIn(ctx, w.in, readerapi.Source, w.at.Place.Incarnation, api.SourceRequest{File: w.name, Sum: w.at.SourceSum})
-		return source.Text
+		request := api.SourceRequest{File: w.name, Sum: w.at.SourceSum}
+		text, _ := t.texts.Get([2]any{w.file, request.Sum}, func() (string, error) { // one that is missing is asked for again
+			source, err := stacks.ReadIn(ctx, w.in, readerapi.Source, w.at.Place.Incarnation, request)
+			if source.Text == "" {
+				err = cmp.Or(err, fs.ErrNotExist)
+			}
+			return source.Text, err
+		})
+		return text
 	}) {
 		if w := wishes[i]; text != "" && sources[w.build] == nil {
 			sources[w.build] = map[string]string{w.name: text}
