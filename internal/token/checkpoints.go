@@ -155,7 +155,7 @@ func (f Follower) SetSeries(mem io.WriterAt, series Series) error {
 
 // Answer lets the goroutine take further checkpoints, of which the next is due at a pass.
 func (f Follower) Answer(mem io.WriterAt, due uint32) error {
-	err := f.write(mem, unsafe.Offsetof(abi.LullCheckpoints{}.IsUnanswered), []byte{0})
+	err := f.write(mem, unsafe.Offsetof(abi.LullCheckpoints{}.IsUnanswered), []byte{0, 0}) // and IsEntry, which follows it
 	if err == nil {
 		_, err = mem.WriteAt(bytesOf([]uint32{due}), int64(f.addr+uint64(unsafe.Offsetof(abi.LullCheckpoints{}.Due))))
 	}

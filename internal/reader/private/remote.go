@@ -53,7 +53,8 @@ func (r *runner) noCallee(group string) error {
 	if why := r.whyNoCheckpoint(); why != noCheckpoint {
 		return fmt.Errorf("a private step cannot enter %s from here, since %s", handler, why)
 	}
-	return fmt.Errorf("the request has no later checkpoint in %s that you may read. Either it called none, or its callee was not built by `lull build` of this version", handler)
+	return fmt.Errorf("the request has no later checkpoint in %s that you may read. "+
+		"Either it called none, or its callee was not built by `lull build` of this version, or that one's host was not ready in time: take another snapshot", handler)
 }
 
 // runStretch runs the copy until the real request's next checkpoint, or as far as it can.

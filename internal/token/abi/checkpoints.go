@@ -33,7 +33,7 @@ type LullCheckpoints struct {
 	HasCalled bool
 	// IsUnanswered is set at a checkpoint, and cleared by the agent. If it is still set at the next pass, the goroutine takes no more.
 	IsUnanswered bool
-	// IsEntry says that it has only just been given its request. IsLast says that its next checkpoint is its only one.
+	// IsEntry says that it has only just been given its request. The agent clears it, so one that comes late can still tell. IsLast says that its next checkpoint is its only one.
 	IsEntry, IsLast bool
 	// InTLS is not zero inside crypto/tls, whose reads of the socket are no passes.
 	InTLS uint8

@@ -87,7 +87,7 @@ func lullCheckpoint(state *LullCheckpoints) {
 		state.IsUnanswered, state.HasCalled, state.Due = true, false, 0
 		lullGrowStack(0)
 		lullAwaitCopy()
-		if state.IsEntry = false; state.IsLast {
+		if state.IsLast {
 			state.For = 0
 		}
 	}
