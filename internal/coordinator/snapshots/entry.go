@@ -68,6 +68,8 @@ type summary struct {
 	OwnBytes   int64        `cbor:"10,keyasint,omitempty"`
 	HeapBytes  int64        `cbor:"11,keyasint,omitempty"`
 	NeedsHeaps bool         `cbor:"12,keyasint,omitempty"`
+	// BaseSizes has the length of each of Heaps, or zero for one that was written for this snapshot.
+	BaseSizes []int64 `cbor:"16,keyasint,omitempty"`
 
 	// IsSafe says that all of it has been on two machines.
 	IsSafe bool `cbor:"13,keyasint,omitempty"`
@@ -88,7 +90,10 @@ func summarize(m *snapshot.Manifest) summary {
 			counted[part.Image], *ids, *size = true, slices.AppendSeq(*ids, maps.Keys(part.Needs)), *size+part.Bytes
 		}
 	}
+	lengths, isWritten := map[segment.ID]int64{}, map[segment.ID]bool{}
 	for member := range m.AllMembers() {
+		maps.Copy(lengths, member.Whole.Needs)
+		isWritten[member.Whole.Image.Segment] = true
 		add(member.Own, &sum.Own, &sum.OwnBytes)
 		add(member.Whole, &sum.Heaps, &sum.HeapBytes)
 		sum.NeedsHeaps = sum.NeedsHeaps || member.Whole.Exists() && !member.Own.Exists()
@@ -96,6 +101,12 @@ func summarize(m *snapshot.Manifest) summary {
 	slices.Sort(sum.Own)
 	slices.Sort(sum.Heaps)
 	sum.Own, sum.Heaps = slices.Clone(slices.Compact(sum.Own)), slices.Clone(slices.Compact(sum.Heaps))
+	sum.BaseSizes = make([]int64, len(sum.Heaps))
+	for i, id := range sum.Heaps {
+		if !isWritten[id] {
+			sum.BaseSizes[i] = lengths[id]
+		}
+	}
 	return sum
 }
 

@@ -60,7 +60,7 @@ func (s *Store) listFile(k *Kept, finished time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	k.sum, k.whole, s.files[k.entry] = summarize(&k.Manifest), k, true
-	k.sum.Own, k.sum.Heaps = nil, nil // whatever a saved file claims
+	k.sum.Own, k.sum.Heaps, k.sum.BaseSizes = nil, nil, nil // whatever a saved file claims
 	s.takeNeeds(k.entry)
 	s.list(k.entry, finished, false)
 }

@@ -115,12 +115,14 @@ const (
 	heapsExpired     = "it has only its request's own pages: its heaps expired, since nobody had read them within %v"
 )
 
-// dropHeaps needs s.mu.
-func (s *Store) dropHeaps(e *eviction, k *entry, why string) {
+// dropHeaps returns how many bytes that frees. It needs s.mu.
+func (s *Store) dropHeaps(e *eviction, k *entry, why string) (freed int64) {
+	freed = s.unshareHeaps(k)
 	e.heaps, e.segments = append(e.heaps, k), append(e.segments, k.sum.Heaps...)
-	k.sum.NoHeaps, k.sum.Heaps, k.sum.HeapBytes = why, nil, 0
+	k.sum.NoHeaps, k.sum.Heaps, k.sum.BaseSizes, k.sum.HeapBytes = why, nil, nil, 0
 	k.sum.share()
 	s.resize(k, k.sum.OwnBytes)
+	return freed
 }
 
 // evict commits an eviction. If that fails, the next leader decides again.
@@ -237,7 +239,7 @@ func minTime(a, b time.Time) time.Time {
 	return a
 }
 
-// relieve follows the room that the disks really have, which the quota does not: that leaves out the bases that only deltas need.
+// relieve follows the room that the disks really have, which the default quota does not: that leaves out the bases that only deltas need.
 // The oldest unread heaps go for that. Those that were read go only past nine tenths of the most room that the disks ever had, and so never because hosts left. It needs s.mu.
 func (s *Store) relieve(e *eviction) {
 	capacity, used := s.config.Segments.Room()
@@ -259,8 +261,7 @@ func (s *Store) dropOldestHeaps(e *eviction, excess int64, why string, mayGo fun
 	all := slices.DeleteFunc(slices.Collect(maps.Values(s.byName)), func(k *entry) bool { return s.pending[k] || !mayGo(k) })
 	slices.SortFunc(all, compareAges)
 	for i := 0; i < len(all) && freed < excess; i++ {
-		freed += all[i].sum.HeapBytes
-		s.dropHeaps(e, all[i], why)
+		freed += s.dropHeaps(e, all[i], why)
 	}
 	return freed
 }

@@ -71,7 +71,7 @@ func BenchmarkOpenADay(b *testing.B) {
 			}
 			now := summarize(&m)
 			if now.IsSafe, now.IsRead = true, n%10 == 0; !now.IsRead {
-				now.NoHeaps, now.Heaps = heapsExpired, nil
+				now.NoHeaps, now.Heaps, now.BaseSizes = heapsExpired, nil, nil
 			}
 			manifests.Put(tx, fmt.Sprint(n), m.Ending())
 			summaries.Put(tx, fmt.Sprint(n), now.encode())

@@ -89,6 +89,7 @@ type Store struct {
 	files    map[*entry]bool
 	removed  map[string]time.Time // by name, files that may still be there
 	segments counts[segment.ID]
+	sharers  map[segment.ID][]sharer // in the order of compareSharers
 	builds   counts[string]
 	texts    counts[string]   // of sources, by hash
 	used     map[string]int64 // by owner, the bytes of those that are not pending
@@ -121,6 +122,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, hasDefaultQuota: config.Bytes == 0, byName: map[string]*entry{}, byHit: map[string]*entry{}, pending: map[*entry]bool{}, files: map[*entry]bool{},
 		removed: map[string]time.Time{}, segments: counts[segment.ID]{}, builds: counts[string]{}, texts: counts[string]{}, used: map[string]int64{},
+		sharers: map[segment.ID][]sharer{},
 	}
 	err := config.DB.View(func(tx *store.Tx) {
 		if s.hasDefaultQuota {
@@ -185,6 +187,7 @@ func (s *Store) list(e *entry, finished time.Time, isPending bool) {
 	} else {
 		s.used[e.sum.Owner] += e.size
 	}
+	s.shareHeaps(e)
 	s.index(e)
 }
 
@@ -312,6 +315,7 @@ func (s *Store) saving(e *entry) func(*store.Tx) {
 // unlist needs s.mu.
 func (s *Store) unlist(e *entry) {
 	wasPending := s.pending[e]
+	s.unshareHeaps(e)
 	s.setPending(e, true)
 	delete(s.pending, e)
 	delete(s.files, e)
