@@ -32,8 +32,8 @@ Stacks and private steps were not timed. A reader with under 128 MiB of DWARF do
 
 Wrong guesses: the DWARF was thought to be all of it, and a smaller heap goal to be enough. The runtime keeps free pages in proportion to the whole heap, files included, unless it has a memory limit.
 
-## Not done: stored binaries
+## Stored binaries
 
-The coordinator still keeps each needed binary whole, and outside any quota. `zstd -3` takes one of 79.6 MB to 42.3, and to 27.4 against another of Fernhill's, which shares most of its generated code.
+`zstd -3` takes one of 79.6 MB to 42.3, and to 27.4 against another of Fernhill's, which shares most of its generated code.
 But a stored binary is a file that never changes: the catalog has its hash, backups and `lull save` copy it, and a reader maps it. So a smaller form needs a second name in all of those.
-The better place for binaries that run no more is the hosts' segments, whose quota would then count them.
+So past 4 GB, binaries that run no more are compressed into [segments](segments.md) on the hosts, whose room then counts them (`coordinator/archive`). They share no parts yet, and have two copies where they had three.

@@ -21,6 +21,7 @@ The quota evicted the first snapshot after 104 s, where a day was wanted. A day 
 - **`segment`** is the store, which hosts and coordinators both run. A frame is one block in AES-GCM, under a CRC that needs no key. So a holder can check and pass on what it cannot read.
 - **`segment/placement`** has one rule: a segment should be whole on its two best places, and then on no other. A second machine counts most, then a host before a coordinator, then a place that has it already, and last a rendezvous hash weighted by free bytes.
 - **`coordinator/segments`** makes the calls, and commits each segment's key, length and places.
+- **`coordinator/archive`** puts old binaries in segments too.
 - **`coordinator/snapshots`** commits manifests, and counts the references to each segment. A delta names all its bases' segments, so a base stays while anything needs it.
 
 A heap has a segment of its own, since it may go after an hour. Request pages share a stream for each host, or a day would have 1.7 million more files.

@@ -242,3 +242,30 @@ func TestOnlyAnIndexOfASnapshotIsOnTheCoordinators(t *testing.T) {
 	c.awaitStatus("it has a reader", func(s api.Status) bool { return len(s.Readers) > 0 })
 	c.awaitPrint(id, "a-word-that-only-its-heap-has")
 }
+
+func TestABinaryThatRunsNoMoreMovesToTheHostsAndComesBack(t *testing.T) {
+	t.Parallel()
+	c := countersIn(t, fleettest.Config{Hosts: 2, Coordinators: 3, CoordinatorArgs: []string{"--builds-disk", "1KB"}})
+	snapshot := c.takeSnapshot("word")
+	c.Admin.Do("break", "counter", "main.serve", "--capture")
+	<-c.send(0, "captured", "")
+	capture := awaitHits(c.Admin, 2)[1].ID
+	rig.Until(t, "it is stored", func() bool { return !awaitHits(c.Admin, 2)[1].Storing })
+	c.stripHosts()
+	rig.Until(t, "only the hosts have the binary", func() bool {
+		return len(c.Hosts[0].Segments(segment.Builds)) == 1 && len(c.Hosts[1].Segments(segment.Builds)) == 1 &&
+			!slices.ContainsFunc(c.followers(), func(d *fleettest.Daemon) bool { return len(rig.Must(os.ReadDir(home.Home(d.Home).Builds()))) > 0 })
+	})
+	if packed := rig.Must(os.Stat(c.Hosts[0].Segments(segment.Builds)[0])).Size(); packed >= rig.Must(os.Stat(counterProgram())).Size() {
+		t.Errorf("it takes %d bytes", packed)
+	}
+	c.loseLeader()
+	for _, hit := range wholeList[api.HitList](c, "hits").Hits {
+		if hit.Storing {
+			t.Errorf("hit %s is storing again", hit.ID)
+		}
+	}
+	c.awaitPrint(snapshot, "word")
+	c.awaitPrint(capture, "captured")
+	c.Admin.Do("save", "--hit", snapshot, filepath.Join(c.Dir, "saved.lull"))
+}

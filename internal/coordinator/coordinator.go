@@ -15,6 +15,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/archive"
 	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/breakpoints"
 	"lull.example/lull/internal/coordinator/clock"
@@ -74,10 +75,11 @@ type Config struct {
 	StepWallClock bool
 	// MaxLag ends a pause, and allows no other, once the fleet is so far behind real time. It is off because a long stop is then cut short.
 	// Set it if something outside the fleet refuses requests from a clock that is far behind. See journal/repaying-lag.md.
-	MaxLag    time.Duration
-	HoldLimit time.Duration // how long a hold lasts unless it is extended
-	IdleLimit time.Duration // how long a hold lasts while its user does nothing and others wait
-	Snapshots snapshots.Limits
+	MaxLag      time.Duration
+	HoldLimit   time.Duration // how long a hold lasts unless it is extended
+	IdleLimit   time.Duration // how long a hold lasts while its user does nothing and others wait
+	Snapshots   snapshots.Limits
+	BuildsBytes int64 // of binaries that run no more, past which they move to the hosts
 	// GoneCheck gives the platform's word on a silent host, which then leaves safely and by itself. It is off because only the operator
 	// knows how to ask. Set it where hosts cannot be fenced, and so that fences fall. See journal/gone-hosts.md.
 	GoneCheck inquest.Check
@@ -156,6 +158,7 @@ func (m *member) lead(leading context.Context, term *replica.Term, outdated func
 	background.Go(func() { c.keepHouse(running, c.status.SampleClock) })
 	background.Go(func() { c.keepHouse(running, c.recovery.Import) })
 	background.Go(func() { c.keepHouse(running, c.recovery.KeepBlobs) })
+	background.Go(func() { c.keepHouse(running, c.recovery.ArchiveBuilds) })
 	background.Go(func() { c.keepHouse(running, c.handOverIfCramped) })
 	background.Go(func() { c.pauses.GuardPauses(ctx, term.IsAlone()) })
 	background.Go(func() { c.briefReaders(running) })
@@ -209,7 +212,10 @@ func (c *coordinator) openSnapshots(config Config) (err error) {
 	for _, kept := range c.snapshots.Files() {
 		kept.Private = kept.Private && !config.Saved
 	}
-	return nil
+	c.archive = &archive.Archive{DB: c.db, Binaries: c.binaries, Local: c.member.segments, Segments: c.segments, Bytes: cmp.Or(config.BuildsBytes, archive.DefaultBytes)}
+	c.readers.Restore, c.blobs.IsArchived = c.archive.Restore, c.archive.Has
+	c.segments.Keep(segment.Builds, c.archive.Keeper)
+	return c.archive.Open()
 }
 
 func (c *coordinator) open(config Config) (err error) {

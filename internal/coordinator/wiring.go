@@ -9,6 +9,7 @@ import (
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/admin"
+	"lull.example/lull/internal/coordinator/archive"
 	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/breakpoints"
@@ -66,6 +67,7 @@ type coordinator struct {
 	sourceFiles builds.Sources
 	segments    *segments.Index
 	snapshots   *snapshots.Store
+	archive     *archive.Archive
 	backlog     backlog.Backlog
 	readers     *readers.Pool
 	reach       *reach.Service
@@ -99,7 +101,7 @@ func (c *coordinator) wire() {
 	c.member.floor.Store(c.floor)
 	c.hits.OnMissed = func(breakpoint int) { go c.windows.Missed(breakpoint) }
 	c.recovery = &recovery.Service{
-		Began: c.began, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Binaries: c.binaries, Sources: c.sourceFiles,
+		Archive: c.archive, Began: c.began, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Binaries: c.binaries, Sources: c.sourceFiles,
 		Blobs: c.blobs, Recoveries: &c.recoveries, Tickets: c.tickets, Audit: c.audit, Reach: c.reach, IsSafe: c.hasThree,
 		TakeSkips: func(skips breakpoints.SkipsByBoot) {
 			c.skips.Merge(skips)

@@ -37,6 +37,7 @@ const (
 	Requests Kind = 2 // the pages of many snapshots' own requests
 	Hits     Kind = 3 // blocks of hits
 	Floods   Kind = 4 // large blocks of hits, which are dropped sooner, so that a quieter user's do not keep them on the disk
+	Builds   Kind = 5 // a binary that runs no more
 )
 
 // A Key seals one segment.

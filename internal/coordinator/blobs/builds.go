@@ -34,6 +34,7 @@ func (s *Store) AwaitBuild(ctx context.Context, build target.BuildID) error {
 func (s *Store) Unstored(builds []string) []string {
 	onDisk, isAlone := s.mirror.list(Builds, Sources), s.isAlone()
 	hasBinary, hasOneCopy := map[target.BuildID]bool{}, map[target.BuildID]bool{}
+	builds = s.unarchived(builds)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, name := range slices.AppendSeq(onDisk, maps.Keys(s.lacking)) {
@@ -44,9 +45,13 @@ func (s *Store) Unstored(builds []string) []string {
 			hasBinary[BuildOf(name)] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(builds), func(build string) bool {
+	return slices.DeleteFunc(builds, func(build string) bool {
 		return hasBinary[target.BuildID(build)] && !hasOneCopy[target.BuildID(build)]
 	})
+}
+
+func (s *Store) unarchived(builds []string) []string {
+	return slices.DeleteFunc(slices.Clone(builds), func(build string) bool { return s.IsArchived(target.BuildID(build)) })
 }
 
 // Problem says why the last attempt to store one of some binaries has failed, if it has.
@@ -67,6 +72,7 @@ func (s *Store) HasStored(snapshot string, builds []string) bool {
 	if s.isAlone() {
 		return true
 	}
+	builds = s.unarchived(builds)
 	hasOneCopy := func(name string) bool { return slices.Contains(builds, string(BuildOf(name))) && !s.IsStored(name) }
 	return (snapshot == "" || s.IsStored(Snapshots+snapshot)) && !slices.ContainsFunc(s.mirror.list(Builds), hasOneCopy)
 }

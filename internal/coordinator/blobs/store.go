@@ -19,6 +19,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/target"
 )
 
 const (
@@ -30,6 +31,9 @@ const (
 
 // A Store is the leader's use of the blobs, for one term. With no other coordinator, a file is stored once it is on the disk.
 type Store struct {
+	// IsArchived reports whether the hosts have a binary in place of the coordinators. Set it before the first call.
+	IsArchived func(target.BuildID) bool
+
 	ctx    context.Context
 	mirror *Mirror
 	db     *store.DB
@@ -58,7 +62,7 @@ func (m *Mirror) Lead(ctx context.Context, db *store.DB, lost func(name string))
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{ctx: ctx, mirror: m, db: db, slots: semaphore.NewWeighted(copiesAtOnce), entries: entries, copying: map[string]*copying{}, lacking: map[string]Blob{}}
+	s := &Store{IsArchived: func(target.BuildID) bool { return false }, ctx: ctx, mirror: m, db: db, slots: semaphore.NewWeighted(copiesAtOnce), entries: entries, copying: map[string]*copying{}, lacking: map[string]Blob{}}
 	m.deleteRemoved(entries, Snapshots) // a binary may be needed again by now, and a leader prunes its own
 	m.term.Store(&ctx)
 	for name, blob := range entries {

@@ -37,6 +37,8 @@ type Library struct {
 	fetching singleflight.Group
 	// Copies, if it is set before the first call, has the other coordinators' copies.
 	Copies Copies
+	// Restore, likewise, puts a build in the store if that has been archived.
+	Restore func(context.Context, target.BuildID) error
 
 	mu      sync.Mutex
 	holders map[target.BuildID]holding
@@ -213,6 +215,11 @@ func (l *Library) fetch(build target.BuildID) (path string, err error) {
 		l.Copies.FetchBuild(l.ctx, build)
 	}
 	file, err := l.store.Get(build)
+	var unrestored error
+	if err != nil && l.Restore != nil {
+		unrestored = l.Restore(l.ctx, build)
+		file, err = l.store.Get(build)
+	}
 	if err != nil {
 		l.synced.Delete(build)
 		if err := l.fromHolders(build, func(agent *rpc.Client) error {
@@ -222,7 +229,7 @@ func (l *Library) fetch(build target.BuildID) (path string, err error) {
 				}))
 			})
 		}); err != nil {
-			return "", err
+			return "", cmp.Or(unrestored, err)
 		}
 		if file, err = l.store.Get(build); err != nil {
 			return "", err

@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/target"
@@ -14,11 +16,22 @@ import (
 func (s *Service) Census() readers.Census {
 	census := s.Hosts.Census()
 	census.Whole = s.HasEveryHit()
-	census.Needed = func(build target.BuildID) bool {
-		needed, err := s.Hits.Builds()
-		return err != nil || slices.Contains(needed, string(build)) || s.Snapshots.Needs(string(build))
-	}
+	census.Needed = func(build target.BuildID) bool { return s.isNeeded(build) && !s.Archive.Has(build) }
 	return census
+}
+
+func (s *Service) isNeeded(build target.BuildID) bool {
+	needed, err := s.Hits.Builds()
+	return err != nil || slices.Contains(needed, string(build)) || s.Snapshots.Needs(string(build))
+}
+
+// ArchiveBuilds has the hosts take the binaries for which the coordinators have no room. It then rests, since it looks at them all.
+func (s *Service) ArchiveBuilds(ctx context.Context) {
+	const rest = 5 * time.Second
+	if census := s.Census(); census.Whole {
+		s.Archive.Tidy(ctx, func(build target.BuildID) bool { return census.Running[build] != nil }, s.isNeeded)
+	}
+	notify.SleepToBeat(ctx, rest)
 }
 
 // KeepBlobs has the other coordinators keep the snapshots, and the binaries and source that are needed or running.
@@ -35,7 +48,7 @@ func (s *Service) KeepBlobs(context.Context) {
 			return listed[name]
 		}
 		build := blobs.BuildOf(name)
-		return census.Running[build] != nil || census.Needed(build)
+		return census.Running[build] != nil || census.Needed(build) || strings.HasPrefix(name, blobs.Sources) && s.isNeeded(build)
 	}, census.Whole)
 }
 

@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/archive"
 	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
@@ -32,6 +33,7 @@ type Service struct {
 	Hosts      *hosts.Table
 	Hits       *hits.Store
 	Snapshots  *snapshots.Store
+	Archive    *archive.Archive
 	Binaries   *builds.Store
 	Sources    builds.Sources
 	Blobs      *blobs.Store

@@ -167,6 +167,23 @@ func (x *Index) Add(host string, receipts ...segment.Receipt) {
 	if x.locked(func() { isKnown = x.peers[name] != nil }); !isKnown {
 		x.lookAtPlaces()
 	}
+	x.add(name, receipts...)
+}
+
+// AddOwn is Add for a segment that the leader has written to its own store.
+func (x *Index) AddOwn(receipt segment.Receipt) {
+	var name string
+	x.locked(func() {
+		for _, p := range x.peers {
+			if p.Role == placement.Leader {
+				name = p.Name
+			}
+		}
+	})
+	x.add(name, receipt)
+}
+
+func (x *Index) add(name string, receipts ...segment.Receipt) {
 	x.change(func(now time.Time) {
 		for _, receipt := range receipts {
 			if receipt.Length > 0 {

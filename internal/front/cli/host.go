@@ -45,6 +45,7 @@ type coordinatorOptions struct {
 	idleLimit, maxLag          time.Duration
 	snapshotDisk               client.ByteSize
 	snapshotLife               time.Duration
+	buildsDisk                 client.ByteSize
 	heapLife                   time.Duration
 }
 
@@ -63,6 +64,7 @@ func (o *coordinatorOptions) flags() *pflag.FlagSet {
 	flags.DurationVar(&o.idleLimit, "idle-limit", 0, "how long a pause lasts while its user does nothing and others wait (default 2m)")
 	flags.StringVar(&o.goneCheck, "gone-check", "", "run this `program` with a silent host's name, machine id and boot id; exit 0 says that this boot has ended")
 	flags.Var(&o.snapshotDisk, "snapshot-disk", "the most that all snapshots take, not counting their second copies; one user's take a quarter of that `size` (default: three quarters of what the hosts can hold, or 10GB)")
+	flags.Var(&o.buildsDisk, "builds-disk", "the most disk for binaries that run no more; past that `size`, the oldest are compressed and move to the hosts (default 4GB)")
 	flags.DurationVar(&o.heapLife, "heap-life", 0, "how long a snapshot that nobody has read keeps more than its request's own pages (default 1h)")
 	flags.DurationVar(&o.snapshotLife, "snapshot-life", 0, "how long a snapshot is kept (default 24h)")
 	return flags
@@ -88,7 +90,7 @@ func upCommand() *cobra.Command {
 	cmd.Flags().AddFlagSet(new(coordinatorOptions).flags())
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
-		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tls-cert", "tls-key", "tightest-timeout", "step-wall-clock", "hold-limit", "idle-limit", "max-lag", "snapshot-disk", "snapshot-life", "heap-life", "snapshot-wait", "gone-check")}
+		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tls-cert", "tls-key", "tightest-timeout", "step-wall-clock", "hold-limit", "idle-limit", "max-lag", "snapshot-disk", "snapshot-life", "heap-life", "builds-disk", "snapshot-wait", "gone-check")}
 		if len(args) > 0 {
 			config.Fleet = args[0]
 		}

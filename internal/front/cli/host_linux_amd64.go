@@ -88,6 +88,7 @@ func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error
 		}
 		config.Certificate = certificate.Current
 	}
+	config.BuildsBytes = int64(o.buildsDisk)
 	config.Snapshots = snapshots.Limits{Bytes: int64(o.snapshotDisk), Life: o.snapshotLife, HeapLife: o.heapLife}
 	if !o.noReader {
 		config.Reader = []string{"reader", "--child", "--listen=127.0.0.1:0"}

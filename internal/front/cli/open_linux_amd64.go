@@ -52,7 +52,7 @@ func runOpen(cmd *cobra.Command, path string, args []string) error {
 	serving, end := context.WithCancelCause(cmd.Context())
 	defer end(nil)
 	daemons.Go(func() {
-		end(coordinator.Run(serving, coordinator.Config{Home: h, Listen: "127.0.0.1:0", Saved: true, SavedDoubt: doubt, Snapshots: snapshots.Limits{Bytes: math.MaxInt64 / 2, Life: math.MaxInt64 / 2}}))
+		end(coordinator.Run(serving, coordinator.Config{Home: h, Listen: "127.0.0.1:0", Saved: true, BuildsBytes: math.MaxInt64, SavedDoubt: doubt, Snapshots: snapshots.Limits{Bytes: math.MaxInt64 / 2, Life: math.MaxInt64 / 2}}))
 	})
 	if awaitFleet(serving); serving.Err() != nil {
 		return context.Cause(serving)
