@@ -28,6 +28,7 @@ func main() {
 	flag.IntVar(&t.logpoints, "logpoints", 1, "logpoints, which are spread over up to ten lines")
 	flag.IntVar(&t.captures, "captures", 0, "captures, likewise")
 	flag.IntVar(&t.users, "users", 1, "users, who own them in turn")
+	flag.StringVar(&t.role, "role", "debug", "their role; the replies to the role snapshot are masked")
 	flag.BoolVar(&t.follows, "follow", false, "check what `hits --follow` prints during the flood, in place of a list after it")
 	flag.BoolVar(&t.faults, "faults", false, "kill each agent and then the leader, over and over")
 	flag.Parse()

@@ -23,12 +23,13 @@ import (
 )
 
 type trial struct {
-	lull, dir                                        string
+	lull, dir, role                                  string
 	hosts, rate, seconds, logpoints, captures, users int
 	follows, faults                                  bool
 
 	fleet    *fleettest.Fleet
-	services []string // their addresses
+	first    fleettest.Client // the user who lists the hits
+	services []string         // their addresses
 }
 
 type result struct {
@@ -58,7 +59,7 @@ func (t *trial) run(ctx context.Context) (r result, err error) {
 	if t.follows {
 		following, stop := context.WithCancel(ctx)
 		defer stop()
-		cmd := t.fleet.Command(following, "hits", "--follow", "--json")
+		cmd := t.first.Command(following, "hits", "--follow", "--json")
 		if cmd.Stdout = followed; cmd.Start() != nil {
 			return r, errors.New("cannot follow the hits")
 		}
@@ -146,7 +147,7 @@ func (t *trial) arm(ctx context.Context, hits *tally) error {
 	var users []fleettest.Client
 	for i := range t.users {
 		user := fleettest.Client{Binary: t.lull, Home: filepath.Join(t.dir, fmt.Sprint("user", i))}
-		ticket, err := t.fleet.Run(ctx, "invite", "--user", fmt.Sprint("user", i))
+		ticket, err := t.fleet.Run(ctx, "invite", "--user", fmt.Sprint("user", i), "--role", t.role)
 		if err != nil {
 			return err
 		}
@@ -155,6 +156,7 @@ func (t *trial) arm(ctx context.Context, hits *tally) error {
 		}
 		users = append(users, user)
 	}
+	t.first = users[0]
 	for i := range t.logpoints + t.captures {
 		args := []string{"hot", fmt.Sprint("main.line", i%hits.lines), "--capture"}
 		if i < t.logpoints {
@@ -253,7 +255,7 @@ func (t *trial) awaitCounted(ctx context.Context, r *result) {
 
 func (t *trial) list(ctx context.Context, r *result) error {
 	began := time.Now()
-	text, err := t.fleet.Run(ctx, "hits", "--json")
+	text, err := t.first.Run(ctx, "hits", "--json")
 	if r.listing = time.Since(began); err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 func TestAFloodsHitsAreEachListedOnceThoughAgentsAndLeadersAreKilled(t *testing.T) {
 	dir := must.Get(fleettest.TempDir())
 	defer os.RemoveAll(dir)
-	flood := trial{dir: dir, hosts: 2, rate: 10_000, seconds: 8, logpoints: 20, users: 3, follows: true, faults: true}
+	flood := trial{dir: dir, role: "snapshot", hosts: 2, rate: 10_000, seconds: 8, logpoints: 20, users: 3, follows: true, faults: true}
 	r := must.Get(flood.run(t.Context()))
 	if r.read != r.expected || r.counted != r.expected || r.repeated+r.wrong+r.disordered+r.unread+r.undecided > 0 || r.kills < 3 {
 		t.Errorf("of %d hits, %d have their values and %d are counted after %d kills; %d are repeated, %d wrong and %d out of order %s",

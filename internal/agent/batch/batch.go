@@ -101,6 +101,9 @@ type Description struct {
 	Logs, Unread bool
 }
 
+// timeSpan is about a quarter of a millisecond. The fleet's clock is looked up at both ends of each, and taken to have had one rate between.
+const timeSpan = 1 << 18
+
 // Pack returns the batch as it is stored, and the fleet's time at its last hit. It takes a description of each line. The batch is then spent.
 func (b *Batch) Pack(lines []Description, fleetTime func(real int64) int64) (packed *hitlog.Batch, until int64) {
 	packed = &hitlog.Batch{Hits: len(b.hits), Last: b.Last}
@@ -123,11 +126,12 @@ func (b *Batch) Pack(lines []Description, fleetTime func(real int64) int64) (pac
 			blocks[i].Hits = make([]hitlog.BlockHit, 0, sizes[i])
 		}
 	}
-	var real int64
+	var start, from, to int64
 	for _, hit := range b.hits {
-		if hit.Time != real { // the breakpoints of one line hit together
-			real, until = hit.Time, fleetTime(hit.Time)
+		if span := hit.Time &^ (timeSpan - 1); span != start {
+			start, from, to = span, fleetTime(span), fleetTime(span+timeSpan)
 		}
+		until = from + (to-from)*(hit.Time-start)/timeSpan
 		at := places[hit.Head]
 		hit.Head, hit.Time = at.head, until
 		blocks[at.share].Hits = append(blocks[at.share].Hits, hit)

@@ -32,6 +32,8 @@ func (m masker) known(value any) any {
 		return m.variable(v)
 	case api.Hit:
 		return m.hit(v)
+	case []api.Hit:
+		return each(v, m.hit)
 	case api.Breakpoint:
 		return m.breakpoint(v)
 	case api.LoggedCall:
@@ -189,7 +191,7 @@ func (m masker) message(message string, fills []api.Fill) string {
 	var out strings.Builder
 	written := 0
 	for _, fill := range fills {
-		if fill.Start < written || fill.End <= fill.Start || fill.End > len(message) || !m.mark(fill.Expr) { // a full disk drops a message
+		if fill.Start < written || fill.End <= fill.Start || fill.End > len(message) || !m.mayBeIn(fill.Expr) || !m.mark(fill.Expr) { // a full disk drops a message
 			continue
 		}
 		value := api.Masked

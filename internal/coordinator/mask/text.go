@@ -1,6 +1,7 @@
 package mask
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"strings"
@@ -166,6 +167,9 @@ var (
 
 // text masks a text that a service made: in it, printed values, JSON, NAME=VALUE, lines of headers or YAML, and passwords in addresses.
 func (w Words) text(text string) string {
+	if !w.mayBeIn(text) {
+		return text
+	}
 	text = w.line(text, false)
 	isNamed := func(groups []string) bool { return w.mark(groups[0]) && !counted().MatchString(groups[1]) }
 	if strings.Contains(text, "\n") {
@@ -187,6 +191,20 @@ func (w Words) text(text string) string {
 		text = maskLastGroup(bearer().FindAllStringSubmatchIndex, text, func([]string) bool { return w.mark("authorization") })
 	}
 	return text
+}
+
+// mayBeIn is false only if a text has nothing to mask. It is far quicker than masking, which a flood of messages needs.
+func (w Words) mayBeIn(text string) bool {
+	if strings.ContainsAny(text, `\@`) || strings.Contains(text, "...") || strings.Contains(text, "Bearer ") { // an escape may hide a word, and the rest need no name
+		return true
+	}
+	letters := make([]byte, 0, 256)
+	for _, c := range []byte(text) {
+		if isLower(c) || isUpper(c) || isDigit(c) {
+			letters = append(letters, c|' ')
+		}
+	}
+	return slices.ContainsFunc(w, func(word string) bool { return bytes.Contains(letters, []byte(word)) })
 }
 
 // maskLastGroup masks the last group that took part in each match, if those groups are wanted.

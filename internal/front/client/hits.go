@@ -108,15 +108,24 @@ func ListHits(ctx context.Context, c *rpc.Client, request api.HitsRequest, visit
 }
 
 func (s *sieve) follow(ctx context.Context, c *rpc.Client, request api.HitsRequest, visit func(api.Hit)) error {
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	request.Wait = false // so that the first page shows whether the fleet answers
 	page, err := api.GetHits.Call(ctx, c, s.ask(request))
 	for err == nil {
-		s.pass(page, visit)
+		hits := page.Hits[:0]
+		s.pass(page, func(hit api.Hit) { hits = append(hits, hit) })
+		request.After, request.Latest, request.Wait = page.Next, 0, true
+		fetching.Go(func() { page, err = Retry(ctx, c, api.GetHits, s.ask(request)) }) // while this page is shown
+		for _, hit := range hits {
+			visit(hit)
+		}
 		if err := s.flush(); err != nil {
 			return err
 		}
-		request.After, request.Latest, request.Wait = page.Next, 0, true
-		page, err = Retry(ctx, c, api.GetHits, s.ask(request))
+		fetching.Wait()
 	}
 	return err
 }

@@ -11,6 +11,9 @@ import (
 type JSONWriter struct{ To io.Writer }
 
 func (w JSONWriter) Write(value []byte) (int, error) {
+	if isPlainASCII(value) {
+		return w.To.Write(value)
+	}
 	isLeftRaw := func(r rune) bool { return r > '~' && steers(r) } // so it can only be inside a string
 	var escaped []byte
 	rest := value
@@ -22,4 +25,14 @@ func (w JSONWriter) Write(value []byte) (int, error) {
 		return 0, err
 	}
 	return len(value), nil
+}
+
+// isPlainASCII is a quick test, since a flood of hits is mostly that.
+func isPlainASCII(value []byte) bool {
+	for _, b := range value {
+		if b > '~' {
+			return false
+		}
+	}
+	return true
 }
