@@ -15,6 +15,7 @@ const (
 	// A page ends after this many entries, or bytes of text.
 	pageEntries = 5_000
 	pageBytes   = 2 << 20
+	fewHits     = 256
 )
 
 // A Filter selects hits. The zero value selects all.
@@ -158,6 +159,9 @@ func (f Filter) Page(tx *store.Tx, after api.Cursor) api.HitList {
 	walked, size := 0, 0
 	for index, hit := range f.walk(tx, after.Index, false) {
 		if hit != nil {
+			if len(list.Hits) == fewHits { // so it is likely to be a full page, and a hit is large to copy
+				list.Hits = slices.Grow(list.Hits, pageEntries-walked)
+			}
 			list.Hits, size = append(list.Hits, *hit), size+len(hit.Message)+len(hit.Note)
 		}
 		if walked++; index < last && (walked == pageEntries || size > pageBytes) {
