@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -22,21 +23,25 @@ import (
 // hits are few, each is stored alone, as any other hit is. Past that, a process's hits are gathered into batches.
 // The ring keeps which way each hit went, so that an agent which restarts makes the same batches, and the log knows them by their ids.
 
+// Each record is some keys for the coordinators' one writer, so a host's pace depends on how many hosts there are.
 const (
-	// A host stores aloneBurst such hits one by one, and then alonePerSecond.
-	aloneBurst, alonePerSecond = 500, 50
-	// A batch stays open for batchTime, or for batchTimeEach for each that the host has open, up to longestBatchTime.
-	batchTime, batchTimeEach, longestBatchTime = 200 * time.Millisecond, 50 * time.Millisecond, time.Second
+	// All hosts together store fleetAloneBurst such hits one by one, and then fleetAlonePerSecond. None stores more than a tenth of that.
+	fleetAloneBurst, fleetAlonePerSecond, fewHosts = 5000, 100, 10
+	// A host closes its batches together. That is after batchTimeEach for each of them, or for each host, within limits.
+	batchTimeEach, shortestBatchTime, longestBatchTime = 50 * time.Millisecond, 200 * time.Millisecond, time.Second
 	// After a batch of busyBatch hits, the next begins at once if its first hit comes within longestBatchTime.
 	busyBatch = 16
 )
 
 type batches struct {
 	overdue atomic.Int32 // see appendUnlessStalled
+	storing atomic.Int32 // how many have closed, and are on no disk yet
 
 	// The hitService's scanning guards the rest.
-	alone *rate.Limiter
-	open  int // how many rings have one
+	alone  *rate.Limiter
+	open   int   // how many rings have one
+	opened int64 // when the first of those began, in real time
+	hosts  int   // as alone was last set for
 	// intents has what the present scan has looked up.
 	intents map[edition]*hostapi.Intent
 }
@@ -124,8 +129,10 @@ func (a *hitService) takeAlone(m *members.Member, hit trap.Hit) members.TakenHit
 // openBatch keeps the place of a batch's first hit in the ring, which keeps those of the others.
 func (a *hitService) openBatch(m *members.Member, first trap.Hit) {
 	m.Ring.Take(first.Seq)
-	m.Ring.Batch = batch.New(first, a.page.Real(), m.Ring.LastBatch)
-	a.batches.open++
+	m.Ring.Batch = batch.New(first, m.Ring.LastBatch)
+	if a.batches.open++; a.batches.open == 1 {
+		a.batches.opened = a.page.Real()
+	}
 }
 
 func (a *hitService) closeBatch(m *members.Member, taken []members.TakenHit) []members.TakenHit {
@@ -143,16 +150,34 @@ func (a *hitService) closeBatch(m *members.Member, taken []members.TakenHit) []m
 	return append(taken, members.TakenHit{Hit: b.First, Closed: b})
 }
 
-// isDue reports whether a ring's batch has been open for long enough.
-func (a *hitService) isDue(m *members.Member, now int64) bool {
-	return time.Duration(now-m.Ring.Batch.Opened) >= min(max(batchTime, time.Duration(a.batches.open)*batchTimeEach), longestBatchTime)
+// begin comes before each scan. It reports whether the batches have been open for long enough.
+func (b *batches) begin(hosts int, now int64) (areDue bool) {
+	if b.alone == nil {
+		b.alone, b.intents = rate.NewLimiter(0, fleetAloneBurst/max(hosts, fewHosts)), map[edition]*hostapi.Intent{}
+	}
+	if share := max(hosts, fewHosts); share != b.hosts {
+		b.hosts = share
+		b.alone.SetLimit(fleetAlonePerSecond / rate.Limit(share))
+		b.alone.SetBurst(max(1, fleetAloneBurst/share))
+	}
+	return time.Duration(now-b.opened) >= min(max(shortestBatchTime, time.Duration(max(b.open, hosts))*batchTimeEach), longestBatchTime)
+}
+
+// storeBatches puts the hits so far on the disk, for someone who lists them. In a large fleet someone always does, and batches keep their pace.
+func (a *hitService) storeBatches(ctx context.Context) {
+	if len(a.orders.Get().Roster.ByID) <= fewHosts {
+		a.scan(func(int) bool { return true })
+		_ = a.outbox.Changed.Until(ctx, func() bool { return a.batches.storing.Load() == 0 })
+	}
 }
 
 // dispatchBatch starts to store a batch that has closed.
 func (a *hitService) dispatchBatch(m *members.Member, b *batch.Batch) {
 	first := &parked.Thread{Member: m, Hit: b.First}
 	p := &place{Thread: first, id: hitID(m, b.First), batch: b.ByBreakpoint()}
+	a.batches.storing.Add(1)
 	done := func() {
+		a.batches.storing.Add(-1)
 		for _, line := range b.Lines {
 			a.outbox.Cancel(int(line.Breakpoint))
 		}

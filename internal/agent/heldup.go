@@ -27,8 +27,7 @@ func (a *hitService) callBack(ctx context.Context, none api.None) (heldUp []int,
 	if len(heldUp) == 0 && a.outbox.Undelivered() < floodHits { // the last of them may have just left for the coordinator
 		sending, cancel := context.WithTimeout(ctx, lastHitsTimeout)
 		defer cancel()
-		a.scan(true)
-		a.outbox.AwaitExpected(sending, func(breakpoint int) bool { return a.orders.Get().Intents.ByID[breakpoint].Log != "" })
+		a.storeBatches(sending)
 		a.uplink.AwaitReported(sending, 0, a.outbox.Newest())
 	}
 	return heldUp, nil

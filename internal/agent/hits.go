@@ -139,7 +139,7 @@ func (a *hitService) notePassed(m *members.Member, hit trap.Hit, intent *hostapi
 // flushHits waits until the coordinator has every hit so far of some breakpoints.
 func (a *hitService) flushHits(ctx context.Context, match func(breakpoint int) bool) {
 	disarmed := slices.DeleteFunc(a.orders.LongCleared(), a.isArmed)
-	a.scan(true)
+	a.scan(match)
 	a.countLastFaults(func(id int) bool { return match(id) || slices.Contains(disarmed, id) })
 	a.listRuns(true)
 	waiting := a.waitingPasses()

@@ -5,10 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"lull.example/lull/internal/agent/members"
-	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 )
 
@@ -26,7 +23,7 @@ func (a *hitService) watchRings() error {
 		if a.ctx.Err() != nil {
 			return nil
 		}
-		conditional, isGathering := a.scan(false)
+		conditional, isGathering := a.scan(nil)
 		if _, held := a.page.Now(); held {
 			a.pauses.Scanned(uint32(mark))
 		}
@@ -45,10 +42,11 @@ func (a *hitService) watchRings() error {
 }
 
 // scanRings takes every hit so far from the rings.
-func (a *hitService) scanRings() { a.scan(false) }
+func (a *hitService) scanRings() { a.scan(nil) }
 
-// scan reports whether some member has a breakpoint with a condition, and whether some batch is still open.
-func (a *hitService) scan(closesBatches bool) (conditional, isGathering bool) {
+// scan closes the batches that are due, and those with hits of some breakpoints unless closes is nil.
+// It reports whether some member has a breakpoint with a condition, and whether some batch is still open.
+func (a *hitService) scan(closes func(breakpoint int) bool) (conditional, isGathering bool) {
 	if a.lacksOrders.Load() {
 		return false, false
 	}
@@ -56,9 +54,7 @@ func (a *hitService) scan(closesBatches bool) (conditional, isGathering bool) {
 	defer a.scanning.Unlock()
 	began := a.page.Real()
 	a.freePlaces()
-	if a.batches.intents = map[edition]*hostapi.Intent{}; a.batches.alone == nil {
-		a.batches.alone = rate.NewLimiter(alonePerSecond, aloneBurst)
-	}
+	areDue := a.batches.begin(len(a.orders.Get().Roster.ByID), began) && a.batches.open > 0
 	all := a.members.All()
 	haveExited, newest := make([]bool, len(all)), make([][]members.TakenHit, len(all))
 	for i, m := range all { // all rings first, since a count orders their passes by time
@@ -68,7 +64,7 @@ func (a *hitService) scan(closesBatches bool) (conditional, isGathering bool) {
 			a.lastCount.Store(m.Traps.Head() - m.Ring.Taken())
 			newest[i] = a.takeNew(m)
 		}
-		if m.Ring.Batch != nil && (closesBatches || haveExited[i] || a.isDue(m, began)) {
+		if m.Ring.Batch != nil && (areDue || haveExited[i] || closes != nil && m.Ring.Batch.Has(closes)) {
 			newest[i] = a.closeBatch(m, newest[i])
 		}
 	}

@@ -17,6 +17,7 @@ var (
 	writes   = store.Logs[uint64]("hit-writes")   // by host and run: the entry that each write led to
 	versions = store.Logs[uint64]("hit-versions") // by host, at each run: its last write here
 	usages   = store.Table[usage]("hit-usages")   // by owner's term
+	totals   = store.Table[usage]("hit-totals")   // the sum of those, under allOwners; format 4 has none
 	needs    = store.Table[int]("hit-builds")     // how many stacks need each
 )
 
@@ -77,7 +78,7 @@ func (l *Log) LastWrite(tx *store.Tx, host string) Stamp {
 // Reset empties the log, and goes on as another run.
 func (l *Log) Reset(tx *store.Tx, run Run) {
 	l.Run = run
-	for _, table := range []interface{ Drop(*store.Tx) }{entries, indexes, batchIndexes, segmentUses, blocks, stacks, postings, writes, versions, usages, needs, Tallies} {
+	for _, table := range []interface{ Drop(*store.Tx) }{entries, indexes, batchIndexes, segmentUses, blocks, stacks, postings, writes, versions, usages, totals, needs, Tallies} {
 		table.Drop(tx)
 	}
 }
@@ -131,19 +132,15 @@ type change struct {
 	ids     *idIndex
 	last    uint64
 	tallies map[int]*Tally
-	usages  map[string]*usage // of all owners
-	touched map[string]bool
-	written map[string]Stamp // the last write of this run, by host
+	usages  map[string]*usage // those that have been loaded
+	stored  map[string]usage  // the same, as they were
+	written map[string]Stamp  // the last write of this run, by host
 	added   []Record
 	dropped func(*Record, []Stamp) // may be nil; see Watched
 }
 
 func (l *Log) begin(tx *store.Tx) *change {
-	c := &change{Limits: l.Limits, tx: tx, ids: idsIn(tx), last: entries.Last(tx), tallies: map[int]*Tally{}, usages: map[string]*usage{}, touched: map[string]bool{}, written: map[string]Stamp{}}
-	for _, used := range usages.From(tx, "") {
-		c.usages[used.Owner] = &used
-	}
-	return c
+	return &change{Limits: l.Limits, tx: tx, ids: idsIn(tx), last: entries.Last(tx), tallies: map[int]*Tally{}, usages: map[string]*usage{}, stored: map[string]usage{}, written: map[string]Stamp{}}
 }
 
 // add makes the next write of this daemon's run.
@@ -233,8 +230,12 @@ func (c *change) finish() []Record {
 	for breakpoint, tally := range c.tallies {
 		Tallies.Put(c.tx, uint64(breakpoint), *tally)
 	}
-	for owner := range c.touched {
-		if used := c.usages[owner]; used.Hits > 0 {
+	totals.Put(c.tx, allOwners, c.total())
+	for owner, used := range c.usages {
+		if *used == c.stored[owner] {
+			continue
+		}
+		if used.Hits > 0 {
 			usages.Put(c.tx, ownerTerm(owner), *used)
 		} else {
 			usages.Delete(c.tx, ownerTerm(owner))

@@ -36,10 +36,33 @@ func (c *change) countHits(record *Record, hits int) {
 }
 
 func (c *change) usageOf(owner string) *usage {
-	if c.touched[owner] = true; c.usages[owner] == nil {
-		c.usages[owner] = &usage{Owner: owner}
+	if c.usages[owner] == nil {
+		used := usages.At(c.tx, ownerTerm(owner))
+		used.Owner = owner
+		c.usages[owner], c.stored[owner] = &used, used
 	}
 	return c.usages[owner]
+}
+
+const allOwners = "all"
+
+// total sums the usages as they are now. It loads no more of them, unless the log has yet to have a total.
+func (c *change) total() usage {
+	total, isStored := totals.Get(c.tx, allOwners)
+	if !isStored {
+		for _, used := range usages.From(c.tx, "") {
+			total.add(used, +1)
+		}
+	}
+	for owner, used := range c.usages {
+		total.add(*used, +1)
+		total.add(c.stored[owner], -1)
+	}
+	return total
+}
+
+func (u *usage) add(more usage, times int) {
+	u.Hits, u.Bytes, u.BatchBytes = u.Hits+times*more.Hits, u.Bytes+times*more.Bytes, u.BatchBytes+times*more.BatchBytes
 }
 
 // link stores and counts all that goes with an entry.
@@ -84,7 +107,18 @@ func (c *change) countStack(e *entry, times int) {
 }
 
 // enforceLimits takes from whoever has the most, so that a hot breakpoint costs only its owner.
+// That needs every owner's usage, so it takes a little more than it must, and most writes to a full log need not.
 func (c *change) enforceLimits() {
+	if total := c.total(); total.Hits <= c.Hits && total.Bytes <= c.StackBytes && (c.BatchBytes == 0 || total.BatchBytes <= c.BatchBytes) {
+		return
+	}
+	for _, used := range usages.From(c.tx, "") {
+		if c.usages[used.Owner] == nil {
+			c.usages[used.Owner], c.stored[used.Owner] = &used, used
+		}
+	}
+	const slack = 1 << 14 // one part in so many
+	c.Hits, c.StackBytes, c.BatchBytes = c.Hits-c.Hits/slack, c.StackBytes-c.StackBytes/slack, c.BatchBytes-c.BatchBytes/slack
 	owners := slices.SortedFunc(maps.Values(c.usages), func(a, b *usage) int { return cmp.Compare(a.Owner, b.Owner) })
 	sum := func(part func(*usage) int) (total int) {
 		for _, used := range owners {
@@ -146,7 +180,6 @@ func (c *change) dropOldest(index uint64, owner string, most int) int {
 
 // dropUnread drops an owner's unread hits from the oldest entry that has any, and returns how many hits it dropped.
 func (c *change) dropUnread(largest *usage, needed int) int {
-	c.touched[largest.Owner] = true
 	s := c.oldestUnread(largest)
 	if s == nil {
 		largest.Unread = 0

@@ -32,8 +32,6 @@ type Batch struct {
 	Lines []Line
 	// HasLogs says that some hit is a logpoint's, and so has a place in the order of its process's messages.
 	HasLogs bool
-	// Opened is when the agent took its first hit, in real time.
-	Opened int64
 
 	hits   []hitlog.BlockHit // with the numbers of their lines as heads, and with real times
 	byKey  map[Key]int
@@ -45,8 +43,8 @@ type Batch struct {
 const maxHits, maxBytes = 1 << 15, 4 << 20
 
 // New returns an empty batch, with room for about so many hits.
-func New(first trap.Hit, now int64, hits int) *Batch {
-	return &Batch{First: first, Opened: now, byKey: map[Key]int{}, hits: make([]hitlog.BlockHit, 0, min(hits+hits/8, maxHits))}
+func New(first trap.Hit, hits int) *Batch {
+	return &Batch{First: first, byKey: map[Key]int{}, hits: make([]hitlog.BlockHit, 0, min(hits+hits/8, maxHits))}
 }
 
 // Len counts its hits.
@@ -83,6 +81,11 @@ func (b *Batch) Add(hit trap.Hit, ring Ring) (isNewLine bool) {
 	b.Lines[line].Hits++
 	b.hits, b.Last = append(b.hits, hitlog.BlockHit{Head: line, Place: len(b.hits), Number: hit.Seq, Time: hit.Real, Trace: note.Trace, Values: note.Values}), hit.Seq
 	return !isKnown
+}
+
+// Has reports whether it has a hit of some breakpoint.
+func (b *Batch) Has(match func(breakpoint int) bool) bool {
+	return slices.ContainsFunc(b.Lines, func(line Line) bool { return match(int(line.Breakpoint)) })
 }
 
 // ByBreakpoint counts its hits.
