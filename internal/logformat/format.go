@@ -12,6 +12,8 @@ import (
 	"math"
 	"strconv"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru"
 )
 
 // A Format is a message's. Its note has the goroutine's id, and then what its parts take.
@@ -68,12 +70,19 @@ func (f *Format) Encode() string {
 	return string(data)
 }
 
-// Parse reads what Encode wrote.
+// parsed has the latest formats, since every block of a busy logpoint repeats its own.
+var parsed, _ = lru.New(1024) // it fails only with no size
+
+// Parse reads what Encode wrote. The Format is shared: do not change it.
 func Parse(encoded string) (*Format, error) {
+	if known, found := parsed.Get(encoded); found {
+		return known.(*Format), nil
+	}
 	f := new(Format)
 	if json.Unmarshal([]byte(encoded), f) != nil {
 		return nil, ErrDamaged
 	}
+	parsed.Add(encoded, f)
 	return f, nil
 }
 

@@ -1,6 +1,7 @@
 package hits
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -166,23 +167,38 @@ func (l *listedBlocks) view(ctx context.Context, inTransaction func(func(*store.
 
 func (l *listedBlocks) fetch(ctx context.Context) error {
 	const atOnce = 16
+	bySegment := map[segment.ID][]blockKey{}
+	for key, want := range l.wanted {
+		bySegment[want.share.Extent.Segment] = append(bySegment[want.share.Extent.Segment], key)
+	}
 	fetching, ctx := errgroup.WithContext(ctx)
 	fetching.SetLimit(atOnce)
-	for key, want := range l.wanted {
-		fetching.Go(func() error {
-			blocks, err := l.store.Segments.Read(ctx, want.share.Extent)
-			switch {
-			case err == nil:
-				l.take(key, want, blocks[0], nil)
-			case isGone(err):
-				l.take(key, want, nil, err)
-			default:
-				return rpc.Errorf(rpc.Unavailable, "some hits of host %s cannot be read now: %v", want.host, err)
-			}
-			return nil
-		})
+	for _, keys := range bySegment {
+		slices.SortFunc(keys, func(a, b blockKey) int { return cmp.Compare(l.wanted[a].share.Extent.Offset, l.wanted[b].share.Extent.Offset) })
+		fetching.Go(func() error { return l.fetchTogether(ctx, keys) })
 	}
 	return fetching.Wait()
+}
+
+// fetchTogether reads blocks of one segment.
+func (l *listedBlocks) fetchTogether(ctx context.Context, keys []blockKey) error {
+	var extents []segment.Extent
+	for _, key := range keys {
+		extents = append(extents, l.wanted[key].share.Extent)
+	}
+	switch blocks, err := l.store.Segments.Read(ctx, extents...); {
+	case err == nil:
+		for i, key := range keys {
+			l.take(key, l.wanted[key], blocks[i], nil)
+		}
+	case !isGone(err):
+		return rpc.Errorf(rpc.Unavailable, "some hits of host %s cannot be read now: %v", l.wanted[keys[0]].host, err)
+	case len(keys) == 1:
+		l.take(keys[0], l.wanted[keys[0]], nil, err)
+	default: // only some of them may be gone
+		return errors.Join(l.fetchTogether(ctx, keys[:len(keys)/2]), l.fetchTogether(ctx, keys[len(keys)/2:]))
+	}
+	return nil
 }
 
 // notes says which hits the listing has had to leave out.
