@@ -167,20 +167,24 @@ func (l *listedBlocks) view(ctx context.Context, inTransaction func(func(*store.
 
 func (l *listedBlocks) fetch(ctx context.Context) error {
 	const atOnce = 16
-	bySegment := map[segment.ID][]blockKey{}
-	for key, want := range l.wanted {
-		bySegment[want.share.Extent.Segment] = append(bySegment[want.share.Extent.Segment], key)
-	}
+	extentOf := func(key blockKey) segment.Extent { return l.wanted[key].share.Extent }
+	keys := slices.SortedFunc(maps.Keys(l.wanted), func(a, b blockKey) int {
+		return cmp.Or(cmp.Compare(extentOf(a).Segment, extentOf(b).Segment), cmp.Compare(extentOf(a).Offset, extentOf(b).Offset))
+	})
 	fetching, ctx := errgroup.WithContext(ctx)
 	fetching.SetLimit(atOnce)
-	for _, keys := range bySegment {
-		slices.SortFunc(keys, func(a, b blockKey) int { return cmp.Compare(l.wanted[a].share.Extent.Offset, l.wanted[b].share.Extent.Offset) })
-		fetching.Go(func() error { return l.fetchTogether(ctx, keys) })
+	for start, end := 0, 1; start < len(keys); end++ {
+		last := extentOf(keys[end-1])
+		if end == len(keys) || extentOf(keys[end]).Segment != last.Segment || extentOf(keys[end]).Offset != last.End() {
+			run := keys[start:end]
+			fetching.Go(func() error { return l.fetchTogether(ctx, run) })
+			start = end
+		}
 	}
 	return fetching.Wait()
 }
 
-// fetchTogether reads blocks of one segment.
+// fetchTogether reads blocks that follow each other in one segment.
 func (l *listedBlocks) fetchTogether(ctx context.Context, keys []blockKey) error {
 	var extents []segment.Extent
 	for _, key := range keys {
