@@ -21,7 +21,9 @@ So the steps are a switch, and the default is the old catch-up at 4%, which now 
 
 **Choices.**
 
-- It waits while the horizon is engaged. Clocks may differ by 14 ms there, and a step on top would pass the bound of 15. A fleet that always has a stopping breakpoint never repays, and `status` says so.
-  Lowering the ceiling by one step while repaying would lift that, at some cost in rate. It was not tried.
+- Steps wait while the horizon is engaged. Clocks may differ by 14 ms there, and a step on top would pass the bound of 15.
+- The 4% does not wait. At first it did, so one waiting snapshot kept all lag for four hours, and MinIO refused requests after 15 minutes of it. A slow fleet is now [engaged only in windows](windows.md).
+  A quick one stays engaged, and runs at 1.04 under the ceiling, which keeps clocks together at any rate. Lifting the horizon to repay would have turned its stops into snapshots for hours.
+- `--max-lag` allows stops again once a tenth of it is repaid. At the limit itself, each next pause would end within seconds.
 - It begins at 30 s of lag. Snapshots and short stops then cause no steps at all, and no grants 100 times a second.
 - A program that times out by the wall clock still sees its timeouts shrink. That is no worse than under the faster clock, which would do so to every program.

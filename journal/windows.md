@@ -52,3 +52,18 @@ Tests on a busy machine showed two more gaps:
 
 - The proxy sent its request as soon as the coordinator was engaged, and so before a host 8 ms away had heard. A window is now ready once every host has acknowledged that.
 - Under a leader that hung, a stop's pause lapsed before its host gave up, and the thread went on with nothing copied. A host now copies and forks a stop that has had no answer for 250 ms.
+
+## Measured
+
+`go test ./internal/coordinator/windows -run xxx -bench Waiting` runs the real machine on the simulated clock protocol. Ten stops are set at once, and then wait.
+
+| | 56 busy hosts | 250 | 1,000 | 56, five of them 80 ms away |
+|---|---|---|---|---|
+| Rate in their window, which is what a waiting stop used to cost for hours | 0.73 | 0.51 | 0.36 | 0.07 |
+| Rate while they wait | 1.000 | 1.000 | 1.000 | 1.000 |
+| Fleet seconds that the window cost | 3.3 | 5.9 | 7.7 | 14.6 |
+
+So after its burst the budget allows a whole window every 82 s on 56 hosts, and every 6 minutes with far ones. `lull send` closes its window with its command, which costs less.
+
+One round of `go run ./bench/waiting --far` on four cores had 25 real processes. The rate was 0.52 in the window of 100 stops, 1.000 while they waited, and 0.61 under `--always-ready`.
+From `lull send` to the stop took 867 ms, and no phase had an abort or an election.
