@@ -188,7 +188,7 @@ type Ruling struct {
 const BudgetNote = "snapshots with a pause had used up their share of the fleet's time"
 
 // NotReadyNote is all that a host knows of why a hit could not hold its clock.
-const NotReadyNote = "the fleet was not ready for stops; see `lull status`"
+const NotReadyNote = "no window was open, or stops were off; `lull status` says which"
 
 // UnclaimRequest names threads that the host has given up. Their announcements may have come, or may come yet.
 type UnclaimRequest struct {

@@ -150,7 +150,7 @@ func (s *Service) Missed(breakpoint int) (why string) {
 	if status := s.clock.Status(); why == "" && !status.Engaged {
 		return "stops were off: " + s.clock.StopsOff(status)
 	}
-	return cmp.Or(why, hostapi.NotReadyNote)
+	return cmp.Or(why, "its host had yet to hear that the fleet was ready")
 }
 
 // refusal says why the fleet will not be made ready for a stop, or is empty.
