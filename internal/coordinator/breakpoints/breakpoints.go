@@ -59,14 +59,14 @@ func (c *Service) SetBreakpoint(ctx context.Context, spec api.BreakpointSpec) (a
 		return api.Breakpoint{}, err
 	}
 	intent := hostapi.Intent{BreakpointSpec: spec, Owner: who.Name, Session: who.Session}
-	defer c.Windows.Prepare(intent)() // the horizon engages while symbols load
+	defer c.Windows.Prepare(0, intent)() // the horizon engages while symbols load
 	c.awaitProgram(ctx, spec.Group)
 	if err := c.Resolve(ctx, &intent); err != nil {
 		return api.Breakpoint{}, err
 	}
 	whyPause := c.chooseWay(ctx, &intent)
 	if whyPause != "" {
-		defer c.Windows.Prepare(intent)()
+		defer c.Windows.Prepare(0, intent)()
 	}
 	c.Windows.AwaitReady(ctx, intent)
 	if ctx.Err() != nil {

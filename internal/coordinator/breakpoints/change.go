@@ -46,7 +46,7 @@ func (c *Service) edit(ctx context.Context, request api.ChangeRequest, trial hos
 	if err := CheckSpec(trial.BreakpointSpec); err != nil {
 		return intent, "", err
 	}
-	defer c.Windows.Prepare(trial)()
+	defer c.Windows.Prepare(request.ID, trial)()
 	if request.Condition != nil || request.Log != nil {
 		if err := c.Resolve(ctx, new(trial)); err != nil {
 			return intent, "", err
@@ -57,7 +57,7 @@ func (c *Service) edit(ctx context.Context, request api.ChangeRequest, trial hos
 		trial.Idle, trial.Pause = false, false
 		whyPause = c.chooseWay(ctx, &trial)
 		c.history.forgetRetakes(request.ID)
-		defer c.Windows.Prepare(trial)()
+		defer c.Windows.Prepare(request.ID, trial)()
 	}
 	c.Windows.AwaitReady(ctx, trial)
 	c.finishing.Lock() // or else it could be made idle for the snapshots that it had before

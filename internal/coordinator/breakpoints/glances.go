@@ -169,7 +169,7 @@ func (c *Service) ReviewSnapshot(ctx context.Context, id int, groups []string, s
 func (c *Service) addPause(ctx context.Context, id int, intent hostapi.Intent) {
 	intent = intent.WithSpent(false)
 	intent.Pause, intent.AddedPause = true, true
-	defer c.Windows.Prepare(intent)()
+	defer c.Windows.Prepare(id, intent)()
 	c.Windows.AwaitReady(ctx, intent)
 	version := c.revise(id, func(intent *hostapi.Intent) { intent.Pause, intent.AddedPause = intent.Keeps(), true })
 	c.Windows.Update()

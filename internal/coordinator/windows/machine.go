@@ -55,6 +55,8 @@ type Key struct{ User, Lease string }
 type window struct {
 	left, patience time.Duration
 	isEarly        bool // its breakpoint is still being set
+	// breakpoints are those that a window with no Lease was opened for. An early one has its user's others instead.
+	breakpoints []int
 }
 
 // A Machine is the state of the windows and the budget. It is not safe for concurrent use.
@@ -80,7 +82,7 @@ func NewMachine(tolerance, maxLag time.Duration, isCostly bool) *Machine {
 	return &Machine{tolerance: tolerance, maxLag: maxLag, windows: map[Key]*window{}, budget: budget.New(), gauge: gauge{isCostly: isCostly}}
 }
 
-// SetStops replaces the list of waiting stops. A window ends with its user's last stop.
+// SetStops replaces the list of waiting stops. A window ends with the last stop that it is for.
 func (m *Machine) SetStops(stops []Stop) {
 	m.stops = stops
 	m.closeUseless()
@@ -145,7 +147,10 @@ func (m *Machine) chargeEach(users []string, kind budget.Kind, lost time.Duratio
 // closeUseless follows every change.
 func (m *Machine) closeUseless() {
 	maps.DeleteFunc(m.windows, func(key Key, w *window) bool {
-		return w.left <= 0 || m.isCapped || !w.isEarly && !m.HasStops(key.User)
+		isFor := func(s Stop) bool {
+			return s.User == key.User && (key.Lease != "" || slices.Contains(w.breakpoints, s.Breakpoint)) && m.mayStop(s)
+		}
+		return w.left <= 0 || m.isCapped || !w.isEarly && !slices.ContainsFunc(m.stops, isFor)
 	})
 	served := m.Served()
 	if slices.ContainsFunc(served, func(s Stop) bool { return s.IsAlways }) {
@@ -199,7 +204,7 @@ func (m *Machine) Wait(user string) time.Duration {
 	return m.budget.Wait(m.now, user, budget.Readiness)
 }
 
-// Open opens a window or makes it last longer, unless its user's budget is spent. A window that is open then runs out.
+// Open opens a client's window or makes it last longer, unless its user's budget is spent. A window that is open then runs out.
 func (m *Machine) Open(key Key, length time.Duration) {
 	if m.Wait(key.User) == 0 {
 		m.open(key, length)
@@ -230,11 +235,15 @@ func (m *Machine) Left(user string) time.Duration {
 }
 
 // Missed opens a window for a user whose hit could not stop the fleet, and reports whether they had none.
-func (m *Machine) Missed(user string) (hadNone bool) {
-	hadNone = m.windowsOf(user) == 0
-	if m.Left(user) == 0 {
-		m.Open(Key{User: user}, api.WindowLength)
+func (m *Machine) Missed(s Stop) (hadNone bool) {
+	key := Key{User: s.User}
+	if hadNone = m.windowsOf(s.User) == 0; m.windows[key] == nil && m.Wait(s.User) == 0 {
+		m.open(key, api.WindowLength)
 	}
+	if w := m.windows[key]; w != nil && !slices.Contains(w.breakpoints, s.Breakpoint) {
+		w.breakpoints = append(w.breakpoints, s.Breakpoint)
+	}
+	m.closeUseless()
 	return hadNone
 }
 
@@ -244,19 +253,29 @@ func (m *Machine) IsHopeless(key Key) bool {
 	return !m.last.Engaged && (w == nil || w.patience <= 0 || m.now.Sub(m.unblocked) > clock.SilencePatience)
 }
 
-// Prepare opens a window for a stop that is still being set. Prepared must follow.
+// Prepare opens a window for a stop that is still being set or changed. A new one has no Breakpoint yet. Prepared must follow.
 func (m *Machine) Prepare(key Key, s Stop) {
 	const longestCommand = 2 * time.Minute
 	if (s.IsAlways || m.Wait(key.User) == 0) && m.mayStop(s) {
-		m.open(key, longestCommand).isEarly = true
+		w := m.open(key, longestCommand)
+		w.isEarly = true
+		for _, other := range m.stops {
+			if other.User == s.User && other.Breakpoint != s.Breakpoint {
+				w.breakpoints = append(w.breakpoints, other.Breakpoint)
+			}
+		}
 		m.closeUseless()
 	}
 }
 
 // Prepared gives that stop a whole window, even if engaging the horizon has taken the last of its user's budget.
 func (m *Machine) Prepared(key Key) {
-	if m.windows[key] != nil {
-		m.open(Key{User: key.User}, api.WindowLength)
+	for _, s := range m.stops {
+		if early := m.windows[key]; early != nil && s.User == key.User && !slices.Contains(early.breakpoints, s.Breakpoint) {
+			if w := m.open(Key{User: key.User}, api.WindowLength); !slices.Contains(w.breakpoints, s.Breakpoint) {
+				w.breakpoints = append(w.breakpoints, s.Breakpoint)
+			}
+		}
 	}
 	m.Close(key, 0)
 }

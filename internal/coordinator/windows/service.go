@@ -112,19 +112,18 @@ func (s *Service) AdmitPause(user string) (rest time.Duration) {
 	return rest
 }
 
-// Prepare begins to make the fleet ready for a breakpoint that is being set or changed. Done gives it its window.
-func (s *Service) Prepare(intent hostapi.Intent) (done func()) {
+// Prepare begins to make the fleet ready for a breakpoint that is being changed, or set if its id is 0. Done gives it its window.
+func (s *Service) Prepare(id int, intent hostapi.Intent) (done func()) {
 	if !intent.CanStop() {
 		return func() {}
 	}
 	key := Key{intent.Owner, rand.Text()}
-	s.with(func(m *Machine) { m.Prepare(key, stopOf(0, intent)) })
+	s.with(func(m *Machine) { m.Prepare(key, stopOf(id, intent)) })
 	return func() { s.with(func(m *Machine) { m.Prepared(key) }) }
 }
 
 // AwaitReady waits until a prepared breakpoint's first hit could stop the fleet. If that cannot be, Warning says why.
 func (s *Service) AwaitReady(ctx context.Context, intent hostapi.Intent) {
-	defer s.Prepare(intent)()
 	if intent.CanStop() && s.clock.IsWanted() {
 		_ = s.clock.AwaitEngaged(ctx)
 	}
@@ -137,7 +136,7 @@ func (s *Service) Missed(breakpoint int) (why string) {
 		return hostapi.NotReadyNote
 	}
 	s.with(func(m *Machine) {
-		switch hadNone := m.Missed(intent.Owner); {
+		switch hadNone := m.Missed(stopOf(breakpoint, intent)); {
 		case m.refusal(stopOf(breakpoint, intent)) != "":
 			why = m.refusal(stopOf(breakpoint, intent))
 		case m.last.IsBlocked, !m.gauge.isCostly || intent.AlwaysReady:

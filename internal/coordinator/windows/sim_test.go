@@ -3,6 +3,7 @@ package windows
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -141,7 +142,7 @@ func TestAFleetThatHasBecomeQuickIsReadyAgainAfterItsNextWindow(t *testing.T) {
 	wanted := map[int]bool{}
 	run(t, script, false, func(l *leader, now time.Duration) {
 		if tenWaitingStops(l, now); now/sec == 40 {
-			l.Missed("1")
+			l.Missed(l.stops[1])
 		}
 		wanted[int(now/sec)] = l.IsWanted()
 	})
@@ -194,7 +195,7 @@ func TestGreedyUsersKeepToTheBudget(t *testing.T) {
 					}
 					return
 				case random.IntN(2) == 0:
-					l.Missed(user)
+					l.Missed(l.stops[slices.IndexFunc(l.stops, func(s Stop) bool { return s.User == user })])
 				default:
 					l.Open(Key{user, "send"}, api.LeaseLength)
 				}
@@ -232,7 +233,14 @@ func TestAWindowHasItsWholeLengthWhileTheFleetRunsReady(t *testing.T) {
 	if pass(2*tick, ready); m.IsWanted() {
 		t.Error("the window is still open")
 	}
-	m.Missed("ada")
+	old := m.stops[:1:1]
+	(&leader{Machine: m}).setStop("ada")
+	if m.SetStops(old); m.IsWanted() {
+		t.Error("a window has outlived its stop, since its user has an older one")
+	}
+	if m.Missed(old[0]); !m.IsWanted() {
+		t.Error("a missed hit has opened no window")
+	}
 	if m.SetStops(nil); m.IsWanted() {
 		t.Error("a window has outlived its user's last stop")
 	}
