@@ -67,3 +67,21 @@ So after its burst the budget allows a whole window every 82 s on 56 hosts, and 
 
 One round of `go run ./bench/waiting --far` on four cores had 25 real processes. The rate was 0.52 in the window of 100 stops, 1.000 while they waited, and 0.61 under `--always-ready`.
 From `lull send` to the stop took 867 ms, and no phase had an abort or an election.
+
+**500 windows.** These were five runs of `go run ./bench/waiting --windows 100`, on a near fleet of 25 processes at about 235 requests/s. Each window was a `break` and a `clear`, and every fifth had a stop. Blocks of 25 took turns with a control of half their length.
+
+| Runs | Cores | Rate in the windows | Worst skew, ms | Aborts: windows; control | Elections: windows; control |
+|---|---|---|---|---|---|
+| 1 to 3 | Four of their own; the end of the third met the test suite | 0.98 to 0.99 | 5.9 | 0; 0 | 0; 0 |
+| 4 | Shared with the whole test suite | 0.81 | 4.8 | 0; 0 | 0; 0 |
+| 5 | Shared with that, and then moved to cores with other builds and fleets | 0.75 | 13.3 | 0; 0 | **4**; 0 |
+
+The fifth run's record was not kept, so whether lull or the crowded cores caused its elections is not known. No aborts followed `clear` here, but this is a hundredth of the standard load.
+
+## What is left
+
+- **Engaging and lifting cost as much as a short window.** On 66 machines with 600 processes the engaged rate was 0.3, and a live stop of 2 s cost about 7 s more. Two of those were engaging, and the rest lingering and lifting, in which the rate fell to 0.03.
+  All of it is charged, so after its burst such a fleet's budget allows a stop about every three minutes.
+- A second stop's hit on a thread that a colleague's step has already moved cannot be kept.
+
+The product gained about 2,000 lines and lost 350.
