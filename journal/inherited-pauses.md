@@ -40,6 +40,8 @@ It now builds it at full speed in a pause, and a new leader's witnesses wait 0.8
 A stop that was to last ten minutes, through a killed leader, a destroyed host and a rolling restart each minute, was lost in its fifth. The new leader took a host for missing that had left the roster.
 Probes from its last spell as a follower had waited in its socket, with the fleet's old size. Only probes of its own session count now, and inheritance goes by the count in the last leader's grants (`TestAnOldCountOfHostsDoesNotEndAPause`).
 That run also showed the ramp shrinking with each handover, since an inherited pause counted as a young one.
+With both mended, the stop lasted through ten killed leaders, ten destroyed hosts and thirty handovers, and was then stepped (`TestAStopOutlivesLeadersAndHosts -rounds 10 -loss-period 1m`).
+Its services were tickers that check each other's times, with no consensus group and no control.
 
 ## Left
 
