@@ -206,6 +206,8 @@ func TestPastItsPaceALargeProcessStillGivesItsRequest(t *testing.T) {
 		far := rig.Ask[api.Variable](u, "print", expr, "--hit", hit.ID)
 		equal(t, "a far value, and whether it is of another moment", fmt.Sprintf("%s %v", far.Value, far.Basis.IsAsOf()), "51 true")
 	}
+	slice := rig.Ask[api.Variable](u, "print", "ballast[50][70000:70002]", "--hit", hit.ID)
+	equal(t, "a far slice's first element, and whether it is of another moment", fmt.Sprintf("%s %v", slice.Children[0].Value, slice.Basis.IsAsOf()), "51 true")
 	equal(t, "the basis of a global that it has", rig.Ask[api.Variable](u, "print", "len(ballast)", "--hit", hit.ID).Basis, api.Happened)
 	mixed, err := u.Run(t.Context(), "print", "ballast[50+total][70000]", "--hit", hit.ID)
 	has(t, fmt.Sprint(mixed, err), "not captured")

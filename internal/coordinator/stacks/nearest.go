@@ -15,7 +15,7 @@ import (
 func (s Scene) eval(ctx context.Context, question readerapi.EvalRequest) (api.Variable, error) {
 	id := question.Place.Incarnation
 	value, err := ReadIn(ctx, s, readerapi.Eval, id, question)
-	if err == nil && !value.Unavailable || s.Kept == nil || s.path != "" || s.Moment.Member(id).Nearest == "" || !s.usesOnlyGlobals(ctx, question) {
+	if err == nil && !lacksPart(value) || s.Kept == nil || s.path != "" || s.Moment.Member(id).Nearest == "" || !s.usesOnlyGlobals(ctx, question) {
 		return value, err
 	}
 	other, _ := s.sceneOf(ctx, s.Moment.Member(id).Nearest) // it may have been lost or discarded since
@@ -24,11 +24,17 @@ func (s Scene) eval(ctx context.Context, question readerapi.EvalRequest) (api.Va
 	}
 	question.Place = api.Place{Incarnation: id}
 	older, failure := ReadIn(ctx, other, readerapi.Eval, id, question)
-	if failure != nil || older.Unavailable {
+	isPartlyExact := err == nil && !value.Unavailable // which only a complete value may replace
+	if failure != nil || older.Unavailable || isPartlyExact && lacksPart(older) {
 		return value, err
 	}
 	older.Basis = api.AsOf(other.Moment.Hit)
 	return older, nil
+}
+
+// lacksPart reports whether a value, or any of the children that came with it, could not be read.
+func lacksPart(v api.Variable) bool {
+	return v.Unavailable || slices.ContainsFunc(v.Children, lacksPart)
 }
 
 // usesOnlyGlobals reports whether every name in an expression is known to mean the same with no frame as in the question's.
