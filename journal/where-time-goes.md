@@ -20,6 +20,7 @@ Start the fleet as [Scale](../docs/scale.md#how-to-repeat-a-run) says, with `--r
 
 The machines are virtual, and their traffic goes through tunnels that use their own cores. A round trip between the leader and a client took 3.6 ms at the median in the stops, 12 at p90 and 32 at p99, and never under 2.
 **The limits count round trips of 2 ms,** and the work that no design can leave out: a trap, a fork (0.5 ms for each GiB of huge pages), 0.1 ms to interpret a line, and 1 ms to unwind and print a stack. They are estimates.
+The clock's rate adds up each second's growth of the lag, so repayment gains nothing. But while lag is being repaid, up to 4% of a second can be lost unseen; `fernhill check` gives the rate with the repayment.
 
 ## Before the redesigns: fc3094d4
 
