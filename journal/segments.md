@@ -96,3 +96,5 @@ Two waits were needless. `lull snapshots` waited 5 s for whoever was storing, an
 - The index of segments is JSON and wholly in memory. Its time to open with a day's segments was not measured.
 - `lull snapshots` has no pages, so a day's list is very long.
 - A new leader does not take over snapshots that were still being written, though their bytes may be on the hosts.
+
+Outside tests, this added about 4,900 lines of Go and removed about 1,200, moves included. It deleted the drafts on coordinators, the sums of chunks, and the packing through a reader. The queue of `coordinator/backlog` stays, since users still take turns on a host.
