@@ -10,7 +10,7 @@ The rest were listed unread, at 22 µs each in the agent, which was enough to se
 - **A reader compiles the message** into the stub's code and a format (`reader/values/notes.go`). The code copies words and bytes into a note. The format has the text, type names and constants, and is kept in the process's shared file. So a note is read with no binary, plan or reader.
 - **A note belongs to an ordinary entry of the hit ring.** It has the same id, order and count as any hit. Its bytes are in a second ring of 16 MB, which takes memory only while notes wait.
 - **What the stub cannot read parks, as before.** If the thread may not park, the note is used without that value, and says so.
-- **While hits are few, each is a record of its own,** and the agent writes its message. Past 50 a second on a host, a process's hits become one record, a batch. So do unread captures.
+- **While hits are few, each is a record of its own,** and the agent writes its message. Past 10 a second on a host, or less in a large fleet, a process's hits become one record, a batch. So do unread captures.
 - **A batch has a block for each owner,** in a segment with a second copy. The log has counts and extents. The message is written when it is listed.
 - **Exactly once needs no ranges.** The agent marks in the ring where each batch begins and ends, before it stores that. The next agent makes the same batch under the same id, and the log drops a repeat as it does any other.
 
@@ -31,7 +31,7 @@ and on every local at every line of nine programs that were written to mislead a
 ## Figures
 
 `bench/logpoints`, with two hosts and three coordinators on four cores of a shared machine. The message has six values, among them a string, a map entry and an error. Every listed hit is checked against the service's own numbers.
-Each row is three runs of 6 s, in turn with b231f88a.
+Each row is three runs of 6 s, in turn with b231f88a. They came before the change of pace that is told of below.
 
 | | Hits a second with values | Clock | Agents, µs a hit |
 |---|---|---|---|
@@ -46,7 +46,16 @@ One run each: 300,000 a second had all their values at rate 1.00. With an agent 
 
 ## What each change gave
 
-ALONE
+One run each, of 3 s at 100,000 passes a second, on cores that other work was using too.
+
+| | Result |
+|---|---|
+| Notes, with no batches and no bundles | Every listed hit had its values, but each took 145 µs in the agents. Under half were listed a minute later, and ten of those were out of order, for a reason not traced. |
+| Batches, with no notes: a capture | All were listed within 0.3 s, at 4.8 µs each in the agents. 216 were read. The clock ran at 0.45, probably since these passes count in full toward a burst of traps. |
+
+**Batches were at first paced by their host alone.** On 57 hosts with 100 logpoints, the leader's one writer was 60% busy, half of that with hits, and a report took 230 ms. Each host stored 50 hits a second alone,
+any `clear` closed every batch, and each write decoded the usages of all owners, which was a third of its time. Now the pace follows the fleet's size, a `clear` closes only its own batches, and the log keeps a total.
+With 20 hosts on one machine, the coordinators went from 0.78 to 0.38 cores, and the agents from 1.27 to 0.49. The large fleet has not been run again.
 
 | For `hits --follow --json` at 100,000 a second, one run each | Behind after a flood of 10 s |
 |---|---|
@@ -85,4 +94,4 @@ Masks and groups are applied on the leader to finished text, so that needs anoth
 - A segment stays while any block in it is needed. Users whose floods differ in size can so keep more on the disks than the log's 4 GiB.
 - Captures were not changed.
 
-LINES
+Without tests, the change added about 3,500 lines of Go and assembly, and removed about 950.

@@ -32,7 +32,7 @@ const keptCopies = 16
 
 func TestAQuietRunIsReadByAnAgentThatComesLate(t *testing.T) {
 	f := start(t)
-	set(f.Admin, "main.leaf", "--log", "{name}")
+	set(f.Admin, "main.leaf", "--log", rig.SlowString("name"))
 	const passes = 40
 	f.whileAgentIsStopped(func() { f.sendEach(slices.Repeat([]string{"a"}, passes)...) })
 	hits := f.awaitListed(passes).Hits

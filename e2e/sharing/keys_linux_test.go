@@ -154,7 +154,7 @@ func TestAnIdleHostBringsBackAFleetWhoseKeyWasOnceReplaced(t *testing.T) {
 func TestACountGoesOnAfterALostKey(t *testing.T) {
 	t.Parallel()
 	c := threeOn(t, 1)
-	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "3")
+	c.Admin.Do("break", "counter", "main.serve", "--log", rig.SlowString("word"), "--hit-count", "3")
 	<-c.send(0, "first", "")
 	c.awaitPasses(1)
 	rig.Check(t, c.leader().LoseDisk())

@@ -20,7 +20,7 @@ func (c counters) stopAgent(host int) {
 func TestPassesThatWaitedOnALostDiskAreOwnedUpTo(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--capture", "--hit-count", "5")
-	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	c.Admin.Do("break", "counter", "main.serve", "--log", rig.SlowString("word"))
 	c.Coordinator.Crash()
 	const passes = 10
 	for range passes {
@@ -65,7 +65,7 @@ func TestChangeNamesTheMembersThatLackIt(t *testing.T) {
 func TestPassesThatWaitedForAReaderAreCountedOnce(t *testing.T) {
 	const passes = 6
 	c := startCounters(t)
-	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "% 3")
+	c.Admin.Do("break", "counter", "main.serve", "--log", rig.SlowString("word"), "--hit-count", "% 3")
 	reader := rig.Must(c.Status(t.Context())).Readers[0].PID
 	rig.Halt(t, reader)
 	for range passes {
