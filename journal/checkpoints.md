@@ -59,10 +59,23 @@ Steps down into a callee are predicted from its first line, since its router tak
 - **A save left out a live `set` in a callee,** since it looked only at the snapshot's own processes.
 - **`set` failed in a checkpoint,** which lacks the collector's records.
 - **A goroutine that had ended woke its parent in the copy,** so `until` predicted lines that the parent's own checkpoint had.
+- **On saturated cores, 12 of 30 walks up were stranded** in a last checkpoint whose run had been cut short, though the snapshot alone would have led on. Such a one is now left out. That was not measured again.
 
 ## Measured
 
-On four cores that also ran the fleet, 200 requests a second, and other work.
+On four cores that also ran Fernhill's 25 processes at 200 requests a second, and other work. No run had quiet cores.
+
+| Steps | Wait allowed | Reached the response | Happened | Delay, ms | A step with its variables, ms |
+|---|---|---|---|---|---|
+| `step` down through ten services and back | 1 s | 8 of 8, with all 20 checkpoints | 117 of 529 | 61, and 80 at worst | 4.4, and 12 at p99 |
+| `next` up from `pricing`, one run | 1 s | 1 of 1 | 105 of 165 | | |
+| `next` from 30 lines, before time was kept for the way back | 80 ms | 20 of 30. The rest said why. | 569 of 1,123 | 54, and 73 at worst | 5.0, and 30 |
+| `step` down, with `--real-size` | 80 ms | 6 of 10, and 3 had all 20 checkpoints | 77 of 469 | 72, and 75 at worst | 4.6, and 35 |
+
+**The budget does not cover ten large services.** On 66 hosts with 600 real-sized processes, 205 walks down reached 4 services at the median. There a checkpoint took about 7 ms of a core, since the build's code and memory were mostly cold, and the snapshot itself took much of the 80 ms.
+A step took 38 ms at the median, and 429 at p99. Some of those walks ended with no reason given: an agent that came too late for a callee's checkpoint took that for a stale one. It now lists it.
+
+Not tried: pages and buffers from a pool, one read for the blocks that a process's last run needed, and decoding on each host what others have run.
 
     go test ./e2e/private -run - -bench Fernhill -benchtime 30x -fernhill.plan '--size 25'
 

@@ -116,6 +116,8 @@ type stretch struct {
 	program  *interp.Program
 	identity target.Identity
 	at       trap.Registers
+	// isCutShort says that a run's time was over before it had ended.
+	isCutShort bool
 }
 
 func (c *Copier) stretchFrom(ctx context.Context, m *members.Member, memory io.ReaderAt, at trap.Registers) (*stretch, error) {
@@ -123,7 +125,7 @@ func (c *Copier) stretchFrom(ctx context.Context, m *members.Member, memory io.R
 	if err != nil {
 		return nil, err
 	}
-	return &stretch{newRecorder(memory, constantsAt{&program.constants, m.Local.Bias()}), m, program.Program, m.Local.IdentityNow(), at}, nil
+	return &stretch{newRecorder(memory, constantsAt{&program.constants, m.Local.Bias()}), m, program.Program, m.Local.IdentityNow(), at, false}, nil
 }
 
 // run reads what a reader will, as it begins a copy and runs that. It returns how many passes the goroutine makes.
@@ -148,7 +150,10 @@ func (s *stretch) run(until func() time.Time) (_ *interp.Copy, passes uint32, _ 
 	if err := run.Resume(s.at); err != nil {
 		return nil, 0, err
 	}
-	return run, run.RunAhead(func() bool { return time.Now().After(until()) }), nil
+	return run, run.RunAhead(func() bool {
+		s.isCutShort = time.Now().After(until())
+		return s.isCutShort
+	}), nil
 }
 
 // stack returns the part of the goroutine's stack that is in use, and what the frames that it is about to make may leave unwritten.
@@ -190,6 +195,10 @@ func (c *Copier) Copy(ctx context.Context, m *members.Member, thread target.Thre
 // mostRuns bounds the attempts at a stretch whose memory other goroutines keep changing.
 const mostRuns = 3
 
+// longStretch is the fewest instructions for which part of a stretch is kept. Steps would be stranded in a shorter part,
+// while with no checkpoint they can go on through the snapshot's callers.
+const longStretch = 100_000
+
 func (c *Copier) copyUntil(ctx context.Context, m *members.Member, thread target.Thread, until func() time.Time) (_ *image.Image, passes uint32, _ error) {
 	types, err := m.Copier()
 	if err != nil {
@@ -207,6 +216,9 @@ func (c *Copier) copyUntil(ctx context.Context, m *members.Member, thread target
 		run, made, err := s.run(until)
 		if err != nil {
 			return nil, 0, err
+		}
+		if runs == 1 && s.isCutShort && run.Ticks < longStretch {
+			return nil, 0, errTooLate
 		}
 		if runs > 1 && !s.hasFetched { // so it has run on the last copy alone
 			passes = made
