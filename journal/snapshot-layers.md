@@ -41,6 +41,8 @@ These are from four threads of a busy virtual machine.
 The times include the pace. Of that CPU, reading took about a fifth, tracing and collapsing a sixth each, and sums and compression a tenth each. Reading twice at 4.5 GB/s would take 0.7 s, so this is about six times the limit.
 No part stands out. The next large gain needs the kernel to say which pages were written, which only soft-dirty bits or a `userfaultfd` do.
 
+On cores that other work filled, the pace fell to its least, and such a snapshot was `storing` for 47 to 162 s. At 600 requests/s and a minute apart, the later ones had 48 to 81 MiB.
+
 Fernhill's later copies are several times what the prototype's figures suggest. Which part of that is whole lines, merged layers, 3,000 stacks or the allocator's own records was not measured.
 
 ## Wrong guesses

@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"os"
 	"slices"
+	"sort"
 	"sync"
 
 	"lull.example/lull/internal/base/proc"
@@ -141,8 +142,9 @@ type spooledPage struct {
 	spool     int // -1 if the kernel does not show the page
 }
 
+// search reads only the pages' addresses, since their other fields are filled in side by side.
 func (s *spooled) search(addr uint64) (int, bool) {
-	return slices.BinarySearchFunc(s.pages, addr, func(p spooledPage, addr uint64) int { return cmp.Compare(p.addr, addr) })
+	return sort.Find(len(s.pages), func(i int) int { return cmp.Compare(addr, s.pages[i].addr) })
 }
 
 // ReadAt reads by the process's addresses.
@@ -232,7 +234,7 @@ func (s *Spools) spool(held, earlier *spooled, from Source, l layout) error {
 			page, contents := &held.pages[i], data[n*snapshot.PageSize:][:snapshot.PageSize]
 			page.sum = maphash.Bytes(pageSeed, contents)
 			if j, found := earlier.search(addr); found && earlier.pages[j].sum == page.sum {
-				*page = earlier.pages[j]
+				page.spool, page.offset = earlier.pages[j].spool, earlier.pages[j].offset
 				continue
 			}
 			if len(fresh) != n {
