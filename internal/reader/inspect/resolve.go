@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/reader/symbols"
+	"lull.example/lull/internal/token"
 )
 
 // A Location is where a breakpoint goes in one process. It is shared: do not
@@ -140,12 +141,16 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 			found.Needs[place.PC] = scope.Needs(sources...)
 			hasComputedKey = hasComputedKey || scope.HasComputedKey(found.Tests[place.PC])
 		}
-		if message != "" && found.Tests[place.PC] == "" {
+		switch {
+		case message == "":
+		case site.Func.Name == token.ErrorFunction:
+			found.WhySlow = "its hits also show the error's text"
+		case found.Tests[place.PC] != "":
+			found.WhySlow = "its condition needs a reader"
+		default:
 			if place.Message, err = p.scopeAt(s, site).compileMessage(parts); err != nil {
 				found.WhySlow = err.Error()
 			}
-		} else if message != "" {
-			found.WhySlow = "its condition needs a reader"
 		}
 		if found.Ahead = found.Ahead || site.Ahead; site.When != nil {
 			place.Condition = cond.And(site.When, cmp.Or(place.Condition, cond.Const(1)))
