@@ -21,6 +21,7 @@ var (
 	bothLocked                sync.WaitGroup
 	never                     = make(chan int)
 	isReleased                atomic.Bool
+	spinners                  atomic.Int32
 	client                    = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}
 )
 
@@ -85,6 +86,8 @@ var routes = map[string]http.HandlerFunc{
 		runtime.KeepAlive(path)
 	},
 	"spin": func(http.ResponseWriter, *http.Request) {
+		// The compiler gives a function's first instruction the function's line, so the loop must not begin there.
+		spinners.Add(1)
 		for !isReleased.Load() { // at spin
 		}
 	},
