@@ -59,7 +59,7 @@ Steps down into a callee are predicted from its first line, since its router tak
 - **A save left out a live `set` in a callee,** since it looked only at the snapshot's own processes.
 - **`set` failed in a checkpoint,** which lacks the collector's records.
 - **A goroutine that had ended woke its parent in the copy,** so `until` predicted lines that the parent's own checkpoint had.
-- **On saturated cores, 12 of 30 walks up were stranded** in a last checkpoint whose run had been cut short, though the snapshot alone would have led on. Such a one is now left out. That was not measured again.
+- **On saturated cores, 12 of 30 walks up were stranded** in a last checkpoint whose run had been cut short, though the snapshot alone would have led on. Such a one is now left out.
 
 ## Measured
 
@@ -70,6 +70,8 @@ On four cores that also ran Fernhill's 25 processes at 200 requests a second, an
 | `step` down through ten services and back | 1 s | 8 of 8, with all 20 checkpoints | 117 of 529 | 61, and 80 at worst | 4.4, and 12 at p99 |
 | `next` up from `pricing`, one run | 1 s | 1 of 1 | 105 of 165 | | |
 | `next` from 30 lines, before time was kept for the way back | 80 ms | 20 of 30. The rest said why. | 569 of 1,123 | 54, and 73 at worst | 5.0, and 30 |
+| The same now, on ten saturated cores | 80 ms | 28 of 30 | 22 of 50 | 71, and 76 at worst | 6.0, and 40 |
+| `next` up from `pricing`, on those, with 3 checkpoints at the median | 80 ms | 12 of 12 | 27 of 166 | 73, and 78 at worst | 6.5, and 42 |
 | `step` down, with `--real-size` | 80 ms | 6 of 10, and 3 had all 20 checkpoints | 77 of 469 | 72, and 75 at worst | 4.6, and 35 |
 
 **The budget does not cover ten large services.** On 66 hosts with 600 real-sized processes, 205 walks down reached 4 services at the median. There a checkpoint took about 7 ms of a core, since the build's code and memory were mostly cold, and the snapshot itself took much of the 80 ms.
