@@ -1,6 +1,8 @@
 package churn
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +12,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 )
 
 // A platform is a folder, with a file for each boot that has ended, and a list of the questions that it was asked.
@@ -78,6 +81,21 @@ func TestAHostWhoseAddressIsReusedIsDropped(t *testing.T) {
 	s.run(next, ":8000")
 	s.until("rid of h4", func(status api.Status) bool { return !hasHost(status, "h4") })
 	s.stopAtHit(4)
+}
+
+func TestAHostThatIsLostWithTheLeaderJustAfterItsFirstServiceIsFenced(t *testing.T) {
+	s := newFencingSite(t)
+	s.run(s.victim, ":8000")
+	s.signal(s.hub, "KILL", rig.Lull())
+	s.destroyVictim()
+	s.startCoordinator()
+	ctx, cancel := context.WithTimeout(t.Context(), rig.Patience)
+	defer cancel()
+	var showed error
+	if _, err := s.hub.Until(ctx, func(status api.Status) bool { return !hasHost(status, "h4") }); err != nil {
+		showed = errors.New("the destroyed host stays on the roster")
+	}
+	knownbug.ExpectSometimes(t, "new-host-lost-with-leader-stays", showed)
 }
 
 func TestAHostThatIsDestroyedInAnOutageIsDropped(t *testing.T) {

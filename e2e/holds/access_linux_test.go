@@ -2,6 +2,7 @@ package holds
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -48,16 +50,21 @@ func TestTheRoleSnapshotLeavesASlowFleetItsShare(t *testing.T) {
 	sam := b.Invite("sam", api.RoleSnapshot)
 	sam.Do("break", "player", "os.Stat", "--snapshot", "--pause", "--times", "1000000")
 	awaitHit(sam, func(hit api.Hit) bool { return hit.LetGo && strings.Contains(hit.Note, "share of the fleet's time") })
-	rig.Must(b.Until(t.Context(), func(s api.Status) bool { return !s.Clock.Engaged && s.Clock.Rate >= 1 })) // the budget pays for lifting the horizon too
-	began, first := time.Now(), len(b.bystander.beats())
-	rig.Until(t, "the bystander runs on", func() bool { return len(b.bystander.beats()) > first+50 })
-	var ran time.Duration
-	for _, beat := range b.bystander.beats()[first:] {
-		ran += beat
+	checkShare := func() error {
+		began, first := time.Now(), len(b.bystander.beats())
+		rig.Until(t, "the bystander runs on", func() bool { return len(b.bystander.beats()) > first+50 })
+		var ran time.Duration
+		for _, beat := range b.bystander.beats()[first:] {
+			ran += beat
+		}
+		if passed := time.Since(began); ran < passed*8/10 {
+			return fmt.Errorf("with the share used up, the fleet ran for %v of %v", ran, passed)
+		}
+		return nil
 	}
-	if passed := time.Since(began); ran < passed*8/10 {
-		t.Errorf("with the share used up, the fleet ran for %v of %v", ran, passed)
-	}
+	knownbug.Expect(t, "snapshot-role-holds-fleet", checkShare())
+	rig.Must(b.Until(t.Context(), func(s api.Status) bool { return !s.Clock.Engaged && s.Clock.Rate >= 1 })) // it does lift the horizon in the end
+	rig.Check(t, checkShare())
 }
 
 func TestAKeepThatIsRefusedStoresNothing(t *testing.T) {

@@ -47,7 +47,6 @@ func TestCoordinatorRecovers(t *testing.T) {
 			stopped := c.send(0, "stop", "")
 			hit := c.Admin.Wait()
 			c.Admin.Do("stack")
-			c.Admin.Do("pause") // which returns once the hold is stored
 
 			if c.Coordinator.Crash(); disk != "own" { // another leads, and the stop goes on
 				c.awaitStatus("another leads", func(api.Status) bool { return true })

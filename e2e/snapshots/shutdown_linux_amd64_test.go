@@ -10,7 +10,6 @@ import (
 	"lull.example/lull/internal/fleettest"
 )
 
-// Each 3 MiB of the router's copy take a round trip to leave its host, so the copy takes over 7 s, and never stalls.
 func TestAStopThatOutlivesItsLeaderCanBeKeptOverASlowLink(t *testing.T) {
 	t.Parallel()
 	a := startAtlas(t, fleettest.Config{Coordinators: 3, Proxies: true}, 200)
@@ -34,4 +33,21 @@ func TestAStopThatOutlivesItsLeaderCanBeKeptOverASlowLink(t *testing.T) {
 	answer()
 	a.Network.Heal()
 	equal(t, "a far value", u.Print("main.ballast[150][70000]", "--hit", hit.ID), "151")
+}
+
+func TestALeaderThatIsShutDownWaitsForASnapshotThatIsSlowToStore(t *testing.T) {
+	t.Parallel()
+	const stall = 7 * time.Second // less than the 10 s for which it waits with no progress
+	a := startAtlas(t, fleettest.Config{Coordinators: 3}, 200)
+	u, resume := a.Admin, a.stallDisks()
+	hit := a.take(u, 7, "router", route, "--snapshot")
+	equal(t, "whether it is storing", hit.Storing, true)
+	rig.Check(t, a.Coordinator.Signal(syscall.SIGTERM))
+	time.AfterFunc(stall, resume)
+	a.Coordinator.Wait()
+	rig.Until(t, "another leads", func() bool {
+		status, _ := fleettest.Ask[api.Status](t.Context(), u.Client, "status") // it fails until then
+		return len(status.Readers) > 0
+	})
+	equal(t, "a far value", awaitStored(u, hit).Note+u.Print("main.ballast[150][70000]", "--hit", hit.ID), "151")
 }

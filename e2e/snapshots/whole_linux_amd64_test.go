@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
@@ -85,4 +87,16 @@ func TestASavedSnapshotHasItsBuildsSource(t *testing.T) {
 	hit := awaitStored(u, awaitHits(u, b.ID)[0])
 	u.Do("save", "--hit", hit.ID, file)
 	has(t, u.Do("open", file, "print", "time.Kitchen"), "3:04PM")
+}
+
+// The router cannot be forked, and its agent may write no file that is large enough for its copy.
+func TestAPauseByHandThatIsKeptOnlyInPartStays(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{AgentArgs: []string{"--snapshot-memory", "64MB"}}, 0)
+	u := a.Admin
+	a.replaceUnforkable(1, "router", 110)
+	rig.Check(t, unix.Prlimit(rig.Must(a.Hosts[1].AgentPID(t.Context())), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 64 << 20, Max: 64 << 20}, nil))
+	u.Do("pause")
+	u.Refused("has only a part of it (router: ", "continue", "--keep")
+	equal(t, "the fleet", rig.Must(a.Status(t.Context())).State, api.Paused)
 }

@@ -42,6 +42,8 @@ func TestAHitOutsideAWindowIsASnapshotAndOpensOne(t *testing.T) {
 		t.Errorf("break says %q", text)
 	}
 	r.awaitNoWindow()
+	rig.Until(t, "the far host's clock is aligned", func() bool { return rig.Ask[api.Status](r.ada, "status").Clock.StopsOff == "" })
+	r.wantFree()
 	if text := r.ada.Do("status") + r.ada.Do("breakpoints"); !strings.Contains(text, "none is open") || !strings.Contains(text, "stops only in a window") {
 		t.Errorf("the fleet says %s", text)
 	}

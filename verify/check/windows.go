@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lull.example/lull/verify/record"
@@ -10,9 +11,9 @@ import (
 // promisedWindow is how long the fleet is ready for a stop after `lull break` has answered with no warning.
 const promisedWindow = 10 * time.Second
 
-// isMissedStop reports whether checkWindows judges a hit that was let go.
+// isMissedStop reports whether checkWindows judges a hit that was let go. One that blames a step needs that step, in a window or not.
 func (r *run) isMissedStop(hit release) bool {
-	return hit.Missed && !r.wasSetWith(hit.Breakpoint, "--log", "--capture")
+	return hit.Missed && !strings.Contains(hit.Note, "running for a step") && !r.wasSetWith(hit.Breakpoint, "--log", "--capture")
 }
 
 // checkWindows wants each hit of a stop to stop the fleet, or else to say why not and to leave its breakpoint unspent.

@@ -48,7 +48,8 @@ func (x *target) checkNotes(texts int) (noted, others int) {
 }
 
 func TestNotesOfManyThreadsGoRoundTheirRingAndGiveBackItsMemory(t *testing.T) {
-	t.Parallel()
+	buildTarget(t)
+	t.Setenv("TMPDIR", "/dev/shm") // where an agent has the file. A disk would keep pages around those in use.
 	const texts, threads, calls = 20, 4, 1000
 	x := start(t)
 	x.armNotes(1, texts)
@@ -60,7 +61,7 @@ func TestNotesOfManyThreadsGoRoundTheirRingAndGiveBackItsMemory(t *testing.T) {
 			t.Fatalf("%d hits have notes, and %d have none", noted, others)
 		}
 	}
-	if x.bytesUsed() > armed+noteRingBytes/64 { // the test's file may be on a disk, which keeps a few pages around those in use
+	if x.bytesUsed() > armed+2*pageBytes { // the page in use, and the one past the end
 		t.Errorf("after %d hits it takes %d bytes more", x.Head(), x.bytesUsed()-armed)
 	}
 }
