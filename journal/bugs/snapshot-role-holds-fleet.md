@@ -1,5 +1,7 @@
 # The role `snapshot` could keep the fleet paused
 
+Open for a fleet that is crowded or far.
+
 - **Found by** a model tester of the clients.
 - **Showed:** `--snapshot --pause --times 1000000` on a busy line left other services under a tenth of their time. So did a coding agent's snapshots of a large process.
 - **Cause:** Each pause was bounded, but not their share of the time.
@@ -10,3 +12,4 @@
   And with stops off the passes were no longer refused, so the service had 1,455 snapshots, against 36.
 - **Second fix:** [The fleet's one budget](../windows.md) charges what the clock really lost, readiness included, and lifts the horizon while that is repaid. A host takes only a few snapshots of hits that could not stop the fleet.
 - **Test:** `TestOneUserGetsTheShareAndABurst`, `TestTheRoleSnapshotCannotHoldTheFleetWithPauses`, `TestTheRoleSnapshotLeavesASlowFleetItsShare`.
+- **Left:** The first refusal comes when the burst for pauses is spent, and the larger burst for readiness is not. With a host 20 ms away, on busy cores, the fleet ran for 26 s of the next 55, and only then at full rate (one run). The first half of `TestTheRoleSnapshotLeavesASlowFleetItsShare` is an expected failure.
