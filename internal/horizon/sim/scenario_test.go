@@ -133,7 +133,7 @@ func TestLosingTheCoordinator(t *testing.T) {
 		delay      time.Duration
 		unattended bool
 		moves      int
-	}{{0, true, 6}, {300 * ms, true, 6}, {0, false, 8}} {
+	}{{0, true, 6}, {300 * ms, true, 6}, {0, false, 8}, {300 * ms, false, 8}} {
 		delay := c.delay
 		moments := map[string]time.Duration{
 			"engaging": 3020*ms + 10*delay, "running": armedBy - 500*ms, "stopping": armedBy + 200*time.Microsecond + delay,
