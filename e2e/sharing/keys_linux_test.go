@@ -153,8 +153,14 @@ func TestAnIdleHostBringsBackAFleetWhoseKeyWasOnceReplaced(t *testing.T) {
 
 func TestACountGoesOnAfterALostKey(t *testing.T) {
 	t.Parallel()
+	t.Run("fast", func(t *testing.T) { checkCountAfterLostKey(t, "{word}") })
+	t.Run("slow", func(t *testing.T) { checkCountAfterLostKey(t, rig.SlowString("word")) })
+}
+
+func checkCountAfterLostKey(t *testing.T, message string) {
+	t.Parallel()
 	c := threeOn(t, 1)
-	c.Admin.Do("break", "counter", "main.serve", "--log", rig.SlowString("word"), "--hit-count", "3")
+	c.Admin.Do("break", "counter", "main.serve", "--log", message, "--hit-count", "3")
 	<-c.send(0, "first", "")
 	c.awaitPasses(1)
 	rig.Check(t, c.leader().LoseDisk())
@@ -162,7 +168,7 @@ func TestACountGoesOnAfterALostKey(t *testing.T) {
 		<-c.send(0, word, "")
 	}
 	c.awaitPasses(4)
-	if hit := awaitHits(c.Admin, 1)[0]; hit.Message != "third" { // its message waits for the new coordinator's reader
+	if hit := awaitHits(c.Admin, 1)[0]; hit.Message != "third" { // a slow message waits for the new coordinator's reader
 		t.Errorf("the hit is %+v", hit)
 	}
 	rig.Check(t, c.checkOneHit())

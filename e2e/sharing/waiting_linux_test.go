@@ -18,9 +18,15 @@ func (c counters) stopAgent(host int) {
 }
 
 func TestPassesThatWaitedOnALostDiskAreOwnedUpTo(t *testing.T) {
+	t.Parallel()
+	t.Run("fast", func(t *testing.T) { checkPassesOnLostDisk(t, "{word}") })
+	t.Run("slow", func(t *testing.T) { checkPassesOnLostDisk(t, rig.SlowString("word")) })
+}
+
+func checkPassesOnLostDisk(t *testing.T, message string) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--capture", "--hit-count", "5")
-	c.Admin.Do("break", "counter", "main.serve", "--log", rig.SlowString("word"))
+	c.Admin.Do("break", "counter", "main.serve", "--log", message)
 	c.Coordinator.Crash()
 	const passes = 10
 	for range passes {
