@@ -33,7 +33,7 @@ const (
 // idle are zero, as when no collection, trace, profile or panic is under way, and lull's hooks are off.
 // The three types are only handed to the allocator.
 const idle = `runtime.writeBarrier runtime.gcphase runtime.gcBlackenEnabled runtime.trace runtime.mutexprofilerate runtime.blockprofilerate
-	runtime.panicking runtime.runningPanicDefers runtime.itabLock runtime.lullCore runtime.lullCycles runtime.zeroVal runtime.zerobase
+	runtime.panicking runtime.runningPanicDefers runtime.itabLock runtime.lullCore runtime.lullCycles runtime.lullSeries runtime.zeroVal runtime.zerobase
 	runtime.stringType runtime.sliceType runtime.uint16Type runtime.uint32Type runtime.uint64Type`
 
 // optionalInstructions are libraries' own notes of what the processor has. They are zero, which changes no result.
@@ -60,7 +60,7 @@ var sliceTables = map[string]uint64{
 const caches = `fmt.ppFree runtime.itabTable runtime.itabTableInit runtime.emptyTypeAssertCache runtime.emptyInterfaceSwitchCache`
 
 // inUseByGoroutines are those of idle that the goroutines of the process have already gone by.
-const inUseByGoroutines = `runtime.lullCore runtime.lullCycles runtime.runningPanicDefers
+const inUseByGoroutines = `runtime.lullCore runtime.lullCycles runtime.lullSeries runtime.runningPanicDefers
 	runtime.stringType runtime.sliceType runtime.uint16Type runtime.uint32Type runtime.uint64Type`
 
 var presets = func() map[string]preset {
