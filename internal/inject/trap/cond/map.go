@@ -33,7 +33,15 @@ func (t Map) Lookup(m *Expr, hashOf func(seed *Expr) *Expr, equal func(addr *Exp
 				})
 			})
 		})
-		return If(And(m, field(goruntime.MapUsed, 8)), Require(Not(field(goruntime.MapWriting, 1)), MapInUse, found), Const(0))
+		// Other threads run on. If one replaces the directory meanwhile, the search mixes two layouts and misses its key.
+		// A new directory is longer, and gets its length last.
+		isIdle, length := Not(field(goruntime.MapWriting, 1)), field(goruntime.MapDirectoryLength, 8)
+		checked := Let(length, func(before *Expr) *Expr {
+			return Let(Require(isIdle, MapInUse, found), func(elem *Expr) *Expr {
+				return Require(And(isIdle, Equal(length, before)), MapInUse, elem)
+			})
+		})
+		return If(And(m, field(goruntime.MapUsed, 8)), checked, Const(0))
 	})
 }
 
