@@ -168,9 +168,13 @@ func withLength(v expr.StubValue, body func(length *cond.Expr) Noted) Noted {
 	})
 }
 
+// noteText fails if another thread assigns the text meanwhile, since one's length with the other's address would show unrelated bytes.
 func noteText(v expr.StubValue, kind logformat.Kind, limit int) Noted {
 	return withLength(v, func(length *cond.Expr) Noted {
-		bytes := cond.NoteBytes(cond.String{Data: v.Word(0), Len: cond.Min(length, uint64(limit))})
+		bytes := cond.Let(v.Word(0), func(data *cond.Expr) *cond.Expr {
+			isSame := cond.And(cond.IsStill(v.Word(0), data), cond.IsStill(v.Word(1), length))
+			return cond.InOrder(cond.NoteBytes(cond.String{Data: data, Len: cond.Min(length, uint64(limit))}), cond.Require(isSame, cond.BadAddress, cond.Const(0)))
+		})
 		return join(taking(logformat.Piece{Kind: kind, Limit: limit}, length), Noted{Code: bytes})
 	})
 }

@@ -3,10 +3,12 @@ package cond
 import (
 	endian "encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"lull.example/lull/internal/base/goruntime"
+	"lull.example/lull/internal/base/knownbug"
 )
 
 // changingMemory is before for its first reads, and then after.
@@ -57,4 +59,16 @@ func TestALookupMissesNoKeyOfAMapThatGrows(t *testing.T) {
 			}
 		}
 	}
+
+	// A delete and an insert that both end during the lookup leave no sign in the map's header.
+	reused := with(small, map[int]uint64{group: controls + 1, group + 8: key + 1, group + 16: value + 1})
+	var showed error
+	for reads, changed := 0, true; changed; reads++ {
+		memory := &changingMemory{small, reused, reads}
+		if got, err := (&Machine{Memory: memory}).Eval(lookup); err == nil && got == value+1 {
+			showed = fmt.Errorf("after %d reads, the key has another key's value", reads)
+		}
+		changed = memory.reads < 0
+	}
+	knownbug.Expect(t, "racing-value-is-mixed", showed)
 }

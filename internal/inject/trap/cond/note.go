@@ -1,6 +1,9 @@
 package cond
 
-import endian "encoding/binary"
+import (
+	endian "encoding/binary"
+	"slices"
+)
 
 // A note is the bytes that a logpoint's code reads for its message. The code adds to the note as it runs.
 
@@ -65,4 +68,16 @@ func (v *evaluation) note(e *Expr, in []uint64) (uint64, error) {
 	}
 	v.Note = append(v.Note, data...)
 	return 0, nil
+}
+
+// IsStill evaluates x again, and says whether it has the value that it had. It leaves out an x with a literal, whose address differs at each use.
+func IsStill(x, had *Expr) *Expr {
+	if x.hasLiteral() {
+		return Const(1)
+	}
+	return Equal(x, had)
+}
+
+func (e *Expr) hasLiteral() bool {
+	return e.op == OpText || slices.ContainsFunc(e.in, (*Expr).hasLiteral)
 }
