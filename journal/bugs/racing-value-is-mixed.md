@@ -10,7 +10,7 @@ That shows the bytes that follow the shorter string, which no mask knows by name
 
 **Fixed part.** The stub reads a string's two words again after its bytes, and gives up if either has changed. TestAMessageNeverMixesTwoValuesOfAString in internal/reader/inspect has that.
 About 440 mixed strings remained in the run above: the check cannot see a string that changes and changes back, or a writer that is between its two stores throughout.
-See also [map-grows-under-lookup](map-grows-under-lookup.md).
+A message no longer [misses a key of a map that grows](map-grows-under-lookup.md), but a condition still can.
 
 **What is left.** Comparing the slot's key again after its value is read would narrow the other case. Only stopping the writer would close either, and times and interfaces have several words too.
 

@@ -66,6 +66,8 @@ type compiler struct {
 	joins      bool // some key is a sum of strings
 	avoids     bool // the code is for cond.Avoid
 	viewsBytes bool // some string is a slice's bytes, which may be among those to avoid
+	// forMessage says that the code is for a value in a logpoint's message.
+	forMessage bool
 }
 
 func newCompiler(p *Program) *compiler { return &compiler{Program: p, parameters: map[*node]operand{}} }

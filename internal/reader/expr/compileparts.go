@@ -105,6 +105,7 @@ func (c *compiler) find(m operand, hash hashCode, isKey, use body) *cond.Expr {
 	}
 	table := cond.Map{
 		GroupBytes: layout.GroupSize, KeyAt: layout.Keys, KeyStride: layout.KeyStride, ElemAt: layout.Elems, ElemStride: layout.ElemStride,
+		ChecksAfter: c.forMessage,
 	}
 	c.mayFail = true
 	found := table.Lookup(m.word(0), hash, func(addr *cond.Expr) *cond.Expr {

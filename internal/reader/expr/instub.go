@@ -121,7 +121,7 @@ func (s *Scope) InStub(source string, use func(StubValue) *cond.Expr) (compiled 
 		avoided = slices.Concat(avoided, s.Unsettled)
 	}
 	c := newCompiler(s.Program)
-	c.avoids = len(avoided) > 0
+	c.avoids, c.forMessage = len(avoided) > 0, true
 	for n := e.root; len(n.in) > 0 && slices.Contains([]kind{field, deref, index, slice, conversion, call}, n.kind); n = n.in[0] {
 		if n.kind == deref {
 			isNil := cond.Try(e.avoiding(cond.Not(c.word(n.in[0])), avoided), no)

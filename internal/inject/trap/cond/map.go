@@ -16,6 +16,8 @@ type Map struct {
 	GroupBytes         uint64
 	KeyAt, KeyStride   uint64
 	ElemAt, ElemStride uint64
+	// ChecksAfter makes Lookup fail if the map has grown during the search. That takes more code than some conditions have room for.
+	ChecksAfter bool
 }
 
 // Lookup is the address of a key's element in map m, or zero if there is none.
@@ -33,14 +35,14 @@ func (t Map) Lookup(m *Expr, hashOf func(seed *Expr) *Expr, equal func(addr *Exp
 				})
 			})
 		})
-		// Other threads run on. If one replaces the directory meanwhile, the search mixes two layouts and misses its key.
-		// A new directory is longer, and gets its length last.
 		isIdle, length := Not(field(goruntime.MapWriting, 1)), field(goruntime.MapDirectoryLength, 8)
-		checked := Let(length, func(before *Expr) *Expr {
-			return Let(Require(isIdle, MapInUse, found), func(elem *Expr) *Expr {
-				return Require(And(isIdle, Equal(length, before)), MapInUse, elem)
+		search := Require(isIdle, MapInUse, found)
+		checked := search
+		if t.ChecksAfter { // a new directory is longer, and gets its length last
+			checked = Let(length, func(before *Expr) *Expr {
+				return Let(search, func(elem *Expr) *Expr { return Require(And(isIdle, Equal(length, before)), MapInUse, elem) })
 			})
-		})
+		}
 		return If(And(m, field(goruntime.MapUsed, 8)), checked, Const(0))
 	})
 }

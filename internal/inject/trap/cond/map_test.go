@@ -28,7 +28,7 @@ func (m *changingMemory) ReadAt(p []byte, addr int64) (int, error) {
 func TestALookupMissesNoKeyOfAMapThatGrows(t *testing.T) {
 	const header, group, directory, table, newGroup, end = nilBytes, nilBytes + 256, nilBytes + 512, nilBytes + 768, nilBytes + 1024, nilBytes + 1280
 	const key, hash, value = 7, 0x55, 777
-	layout := Map{GroupBytes: 136, KeyAt: 8, KeyStride: 16, ElemAt: 16, ElemStride: 16}
+	layout := Map{GroupBytes: 136, KeyAt: 8, KeyStride: 16, ElemAt: 16, ElemStride: 16, ChecksAfter: true}
 	with := func(memory []byte, words map[int]uint64) []byte {
 		memory = slices.Clone(memory)
 		for addr, word := range words {
