@@ -58,7 +58,7 @@ func (a *hitService) admitGlance(v *visit) (_ *glance, refusal string) {
 		return nil, ""
 	case v.intent.Stops() && !a.missed.mayKeep(int(v.Breakpoint), time.Now()):
 		return nil, tooManyMissed
-	case !a.uplink.Connected():
+	case !a.uplink.Connected(), v.missed == pause.ErrUnheard.Error():
 		return nil, pause.ErrUnheard.Error()
 	case a.copies.IsSwamped():
 		return nil, "its host was behind with earlier snapshots"
@@ -77,18 +77,23 @@ func (a *hitService) admitGlance(v *visit) (_ *glance, refusal string) {
 	parked, unpark := context.WithCancel(a.ctx)
 	g := &glance{pass: v, name: rand.Text(), began: a.fleetTime() - v.age(), isRare: isRare || v.intent.Selects(), unpark: unpark}
 	g.verdict, g.end = context.WithTimeout(a.ctx, verdictLimit)
+	isMissed := v.missed != ""
 	go func() {
-		g.keepParked(parked)
+		g.keepParked(parked, isMissed)
 		done(time.Now())
 	}()
 	return g, ""
 }
 
 // keepParked grants the thread its wait bit by bit, in fleet time, so that the wait ends in time whoever stalls.
-func (g *glance) keepParked(ctx context.Context) {
+func (g *glance) keepParked(ctx context.Context, isMissed bool) {
 	v, a := g.pass, g.pass.hits
 	limit, own := v.intent.ParkLimit(), time.Duration(members.WaitsOf(v.intent))*trap.DefaultParkLimit
 	for ; ctx.Err() == nil; notify.Sleep(ctx, trap.DefaultParkLimit) {
+		if isMissed && a.isUnheard() { // nobody asked for this snapshot, so its request does not wait for a silent coordinator
+			g.end()
+			return
+		}
 		age := v.age() // first, so that a stall between the two readings grants too little
 		left := limit - (a.fleetTime() - g.began)
 		if !v.Member.Traps.ExtendBy(v.Hit, min(age+left, slowestPark*limit)-own) {

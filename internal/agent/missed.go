@@ -30,16 +30,20 @@ const (
 // whyMissed says why a pass that has just left its ring cannot stop the fleet. It is empty if the pass may, or need not.
 func (v *visit) whyMissed() string {
 	switch {
-	case !v.intent.Stops(), v.Outcome == trap.Forked:
+	case !v.intent.Stops(), v.Outcome == trap.Forked, v.Outcome == trap.Held && v.mayStop():
 		return ""
+	case v.hits.isUnheard():
+		return pause.ErrUnheard.Error()
 	case !v.mayStop():
 		return hostapi.StepNote
-	case v.Outcome == trap.Held:
-		return ""
-	case !v.hits.uplink.Connected():
-		return pause.ErrUnheard.Error()
 	}
 	return hostapi.NotReadyNote
+}
+
+// isUnheard reports whether a thread that waited for the coordinator would wait in vain.
+func (h *host) isUnheard() bool {
+	clock := h.clock.Load()
+	return !h.uplink.Connected() || clock != nil && clock.IsUnheard()
 }
 
 // missedNote begins the note of a missed hit.

@@ -66,6 +66,11 @@ func (h *Host) Done(t Task) {
 // MayStop reports whether the horizon is engaged, by the latest grant.
 func (h *Host) MayStop() bool { return h.grant.MayStop }
 
+// HasLapsed reports whether the horizon was engaged, and the last grant's hold has run out with no other to follow it.
+func (h *Host) HasLapsed() bool {
+	return h.Synced() && h.grant.MayStop && h.cfg.Page.Real() >= h.holdUntil-lapseLead
+}
+
 // Running reports whether a process may start now.
 func (h *Host) Running() bool { return h.stop.phase == running }
 

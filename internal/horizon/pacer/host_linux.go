@@ -241,3 +241,11 @@ func (p page) check(err error) {
 		p.log.Error("the clock page refused a curve", "error", err)
 	}
 }
+
+// IsUnheard reports whether the coordinator has fallen silent, which the clock's messages show long before a connection ends.
+func (h *Host) IsUnheard() bool {
+	const silence = 2 * time.Second // a coordinator that answers leaves gaps of up to 1.5 s and a round trip
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.core.HasLapsed() || time.Duration(h.core.Unanswered()) > silence
+}
