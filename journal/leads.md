@@ -8,7 +8,7 @@ The lead was always 2.6 s. Building it took about 100 rounds, so 56 busy machine
 
 The two needs come at different times. A running fleet only has to cover a stall, and in a pause rounds cost no fleet time.
 
-- **Short:** stops are allowed at a lead of about 0.5 s. A booked ceiling that turns out too far is drawn in, by 14 ms a round.
+- **Short:** stops are allowed at a lead of about 0.5 s. A booked ceiling that turns out too far is drawn in, by 7 ms a round ([14 ms were too many](bugs/drawn-ceiling-passes-tolerance.md)).
   [ramp-steps](ramp-steps.md) had dropped this, because a hung agent kept its processes frozen past the lapse. `lull freezer` now thaws them.
 - **Usual:** a fleet whose round is under 7 ms builds the 2.6 s straight after engaging, since that costs it nothing. A slower one does after 12 s, or at its first pause.
 - **Long:** in a pause that a live engineer holds, the 9.8 s of a grant are split into 6.2 s of lead and 3.6 s of ramp.
