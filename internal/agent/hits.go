@@ -151,6 +151,12 @@ func (a *hitService) flushHits(ctx context.Context, match func(breakpoint int) b
 	}
 }
 
+// judgePasses answers hostapi.JudgePasses.
+func (a *hitService) judgePasses(ctx context.Context, breakpoint int) (struct{}, error) {
+	a.flushHits(ctx, func(id int) bool { return id == breakpoint })
+	return struct{}{}, ctx.Err()
+}
+
 func (a *hitService) isArmed(breakpoint int) bool {
 	return slices.ContainsFunc(a.members.Living(), func(m *members.Member) bool {
 		return m.Traps != nil && slices.Contains(m.Traps.Armed(), uint32(breakpoint))

@@ -16,6 +16,8 @@ var (
 	PastCount = rpc.NewMethod[CountRequest, hitcount.Past]("host/past-count")
 	// AskWaiting is the coordinator's call. It asks for the watermark of a breakpoint's count.
 	AskWaiting = rpc.NewMethod[int, Waiting]("agent/waiting-passes")
+	// JudgePasses is the coordinator's too. It returns once the host's passes so far of a breakpoint have their verdicts.
+	JudgePasses = rpc.NewMethod[int, struct{}]("agent/judge-passes")
 	// AwaitCertain follows a ruling with a Doubt. It returns once the missing hosts have answered, or its patience ends.
 	AwaitCertain = rpc.NewMethod[CertainRequest, Certainty]("host/await-certain")
 	// AwaitRecall returns when the host must give back its share.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -39,6 +40,7 @@ func (c *Service) Change(ctx context.Context, request api.ChangeRequest) (api.Br
 // edit checks a change, stores it, and waits until the hosts have it. It also returns the reason if the next snapshot needs a pause.
 func (c *Service) edit(ctx context.Context, request api.ChangeRequest, trial hostapi.Intent) (intent hostapi.Intent, whyPause string, err error) {
 	who, wasSnapshot := access.CallerOf(ctx), trial.Snapshot
+	before := trial
 	request.Apply(&trial.BreakpointSpec)
 	if !who.Role.Includes(trial.Role()) {
 		return intent, "", denied(who.Role, trial.BreakpointSpec)
@@ -60,6 +62,9 @@ func (c *Service) edit(ctx context.Context, request api.ChangeRequest, trial hos
 		defer c.Windows.Prepare(request.ID, trial)()
 	}
 	c.Windows.AwaitReady(ctx, trial)
+	if trial.HitCondition != before.HitCondition && before.Counts() && !before.Stops() && !before.Keeps() {
+		c.judgePassesSoFar(ctx, request.ID)
+	}
 	c.finishing.Lock() // or else it could be made idle for the snapshots that it had before
 	tally, tallyErr := c.Hits.TallyOf(request.ID)
 	version := c.Orders.Change(func(orders *hostapi.Orders) {
@@ -95,6 +100,21 @@ func (c *Service) edit(ctx context.Context, request api.ChangeRequest, trial hos
 	c.Windows.Update()
 	c.Hosts.AwaitApplied(ctx, version)
 	return intent, whyPause, nil
+}
+
+// judgePassesSoFar comes before a change of a hit count, since the count goes by the new test as soon as that is stored.
+// A thread that did not park has left its pass in a ring, which its agent may not have read yet. A host that is silent or slow is not waited for.
+func (c *Service) judgePassesSoFar(ctx context.Context, breakpoint int) {
+	const patience = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, link := range c.Hosts.Connected() {
+		if !link.IsSilent() {
+			calls.Go(func() { _, _ = hostapi.JudgePasses.Call(ctx, link.Client, breakpoint) })
+		}
+	}
+	calls.Wait()
 }
 
 // revise makes a change of the coordinator's own to a breakpoint, if that stands, and returns the version of the orders.
