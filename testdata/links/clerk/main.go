@@ -33,7 +33,7 @@ func count(w http.ResponseWriter, r *http.Request) {
 func main() {
 	db = must(sql.Open("pgx", "postgres://fernhill@"+os.Args[1]+"/postgres?sslmode=require"))
 	server := httptest.NewTLSServer(http.HandlerFunc(count))
-	response := must(server.Client().Get(server.URL))
+	response := must(server.Client().Get(server.URL)) //nolint:bodyclose // it is the only request, and is read to its end
 	fmt.Println(string(must(io.ReadAll(response.Body))))
 	select {}
 }
